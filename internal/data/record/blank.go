@@ -79,6 +79,8 @@ func (f *Floor) baseFor(s *Sibling) *Sibling {
 func (a *base) absorbs(lesser *base) bool {
 	seq := int64(a.dot.Seq &^ strictBlank)
 	switch {
+	case a.stamp < lesser.stamp && a.pin != nil: // only its pin has made it the greater
+		return lesser.absorbs(a)
 	case a.dot.Origin != blankOrigin || lesser.exists:
 		return false
 	case lesser.era != 0: // it may go on from the very value that has ended, and so be one before that time

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -19,15 +20,23 @@ import (
 // a write that replaces a claim keeps it, has a base at or above its floor, or knows that no such SET is left.
 
 // An Author is a short hash of a session and the node that it wrote through, or 0 for a connection with no token.
-type Author uint16
+// Its upper half is 0 if it is from before feature level 2.
+type Author uint32
 
 // AuthorOf is 0 only for session 0.
 func AuthorOf(session uint64, node Writer) Author {
 	if session == 0 {
 		return 0
 	}
-	return min(max(Author(Digest(session).With(uint64(node))>>48), 1), parked-1)
+	hash := Digest(session).With(uint64(node))
+	return max(Author(hash>>32).Narrow(), 1)<<16 | min(max(Author(hash>>48), 1), parked-1)
 }
+
+// Narrow is a as it was before feature level 2.
+func (a Author) Narrow() Author { return a & math.MaxUint16 }
+
+// is allows for one of the two being narrow.
+func (a Author) is(b Author) bool { return a == b || a == b.Narrow() || a.Narrow() == b }
 
 // A Claim is about the SETs and DELs of an author that are stamped below Floor. With no author, it is about a node's SETs of text.
 type Claim struct {
@@ -38,8 +47,10 @@ type Claim struct {
 
 // Claiming is what a host adds to an increment.
 type Claiming struct {
-	// New are made unless the counter has them already, or has no room.
+	// New are made unless the counter has them already.
 	New []NewClaim
+	// Full is set if one that is not routine finds no room. The increment must then be refused.
+	Full bool
 	// Open reports whether such a SET may yet turn up. The other claims go.
 	Open func(Claim) bool
 }
@@ -53,7 +64,7 @@ type NewClaim struct {
 }
 
 // A counter has room for so many claims. Routine ones leave most of that to the others.
-const maxClaims, maxRoutineClaims = 64, 8
+const maxClaims, maxRoutineClaims = 256, 8
 
 // A share is all that one origin has added since it saw a claim. Of two, the greater count includes the other.
 type share struct {
@@ -91,11 +102,12 @@ func (s *Sibling) claimed(op *Op, w frontier.Dot) (shares []share) {
 	}
 	for i := 0; op.Claiming != nil && i < len(op.Claiming.New); i++ {
 		c := op.Claiming.New[i]
-		room := len(firsts) < maxRoutineClaims || len(firsts) < maxClaims && !c.Routine
-		if room && c.Floor > s.base.stamp && !slices.ContainsFunc(firsts, func(sh share) bool {
-			return sh.Author == c.Author && sh.Node == c.Node && sh.Floor >= c.Enough
-		}) {
+		switch {
+		case c.Floor <= s.base.stamp, slices.ContainsFunc(firsts, func(sh share) bool { return sh.Author == c.Author && sh.Node == c.Node && sh.Floor >= c.Enough }):
+		case len(firsts) < maxRoutineClaims, len(firsts) < maxClaims && !c.Routine:
 			firsts = append(firsts, share{Claim: c.Claim, start: s.total()})
+		case !c.Routine:
+			op.Claiming.Full = true
 		}
 	}
 	for _, of := range firsts {
@@ -126,10 +138,12 @@ func (s *Sibling) gatherShares(siblings []Sibling) {
 	all = slices.DeleteFunc(all, func(sh share) bool { return sh.Floor <= s.base.stamp })
 	slices.SortFunc(all, func(a, b share) int { return cmp.Or(compareShares(a, b), cmp.Compare(b.count, a.count)) })
 	s.shares = slices.CompactFunc(all, func(a, b share) bool { return compareShares(a, b) == 0 })
-	if !s.base.isText() || !slices.ContainsFunc(s.shares, func(sh share) bool { return s.owes(sh) || sh.Author == 0 && sh.Node == s.Writer }) {
+	if !s.base.isText() || !slices.ContainsFunc(s.shares, func(sh share) bool {
+		return sh.Floor > s.base.rank() && (s.owes(sh) || sh.Author == 0 && sh.Node == s.Writer)
+	}) {
 		return
 	}
-	s.base, s.life = base{dot: s.base.dot, stamp: s.base.stamp, era: overText, author: s.base.author}, nil
+	s.base, s.life = base{dot: s.base.dot, stamp: s.base.stamp, era: overText, author: s.base.author, pin: s.base.pin}, nil
 	var start share // of the claim that has the most increments, and so came first
 	for _, sh := range s.shares {
 		count := uint64(0)
@@ -150,7 +164,7 @@ func (s *Sibling) owes(sh share) bool {
 	if sh.Author == 0 {
 		return s.base.era == overText
 	}
-	return sh.Author == s.base.author
+	return sh.Author.is(s.base.author)
 }
 
 // countShares follows carry. An origin's tallies on s and its shares all end with its last increment, so the longest has them all.
@@ -182,22 +196,27 @@ func (s *Sibling) countShares(siblings []Sibling) {
 //
 //	shares = count, then for each: author, node (4 bytes), floor, start, dot of the first increment, count, sum
 //
-// where a floor is a distance from the sibling's stamp.
+// where a floor is a distance from the sibling's stamp. The author is narrow, and any upper half comes before the count, after a 0.
 func (c *Coder) appendShares(b []byte, of *Sibling) []byte {
 	b = wire.AppendUint(b, uint64(len(of.shares)))
 	for _, sh := range of.shares {
-		b = sh.start.appendRest(wire.AppendInt(wire.AppendInt(sh.Node.append(sh.Author.append(b)), of.Stamp-sh.Floor), sh.start.low))
-		b = wire.AppendUint(c.AppendDot(b, frontier.Dot{Origin: sh.origin, Seq: sh.first}), sh.count)
-		b = sh.sum.appendRest(wire.AppendInt(b, sh.sum.low))
+		b = sh.start.appendRest(wire.AppendInt(wire.AppendInt(sh.Node.append(sh.Author.appendHalf(b)), of.Stamp-sh.Floor), sh.start.low))
+		if b = c.AppendDot(b, frontier.Dot{Origin: sh.origin, Seq: sh.first}); sh.Author != sh.Author.Narrow() {
+			b = (sh.Author >> 16).appendHalf(append(b, 0))
+		}
+		b = sh.sum.appendRest(wire.AppendInt(wire.AppendUint(b, sh.count), sh.sum.low))
 	}
 	return b
 }
 
 func (c *Coder) readShares(r *wire.Reader, into *Sibling) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		sh := share{Claim: Claim{readAuthor(r), readWriter(r), into.Stamp - r.Int()}, start: readWide(r.Int(), r)}
+		sh := share{Claim: Claim{readHalf(r), readWriter(r), into.Stamp - r.Int()}, start: readWide(r.Int(), r)}
 		first := c.ReadDot(r)
-		sh.origin, sh.first, sh.count, sh.sum = first.Origin, first.Seq, r.Uint(), readWide(r.Int(), r)
+		if sh.origin, sh.first, sh.count = first.Origin, first.Seq, r.Uint(); sh.count == 0 {
+			sh.Author, sh.count = sh.Author|readHalf(r)<<16, r.Uint()
+		}
+		sh.sum = readWide(r.Int(), r)
 		if last := len(into.shares) - 1; sh.count == 0 || last >= 0 && compareShares(sh, into.shares[last]) <= 0 {
 			r.Fail()
 		}
@@ -208,9 +227,24 @@ func (c *Coder) readShares(r *wire.Reader, into *Sibling) {
 	}
 }
 
-func (a Author) append(b []byte) []byte { return append(b, byte(a), byte(a>>8)) }
+// append is for the author of a base, which is not 0. So a wide one starts with that.
+func (a Author) append(b []byte) []byte {
+	if a != a.Narrow() {
+		b = (a >> 16).appendHalf(append(b, 0, 0))
+	}
+	return a.appendHalf(b)
+}
 
-func readAuthor(r *wire.Reader) Author { return Author(r.Byte()) | Author(r.Byte())<<8 }
+func readAuthor(r *wire.Reader) Author {
+	if narrow := readHalf(r); narrow != 0 {
+		return narrow
+	}
+	return readHalf(r)<<16 | readHalf(r)
+}
+
+func (a Author) appendHalf(b []byte) []byte { return append(b, byte(a), byte(a>>8)) }
+
+func readHalf(r *wire.Reader) Author { return Author(r.Byte()) | Author(r.Byte())<<8 }
 
 func (d Digest) withShares(shares []share) Digest {
 	for _, sh := range shares {

@@ -104,14 +104,14 @@ func TestAnAppsOwnSetNeverReplacesItsLaterIncrements(t *testing.T) {
 func TestClaimsAreBoundedAndGoOnceTheyAreSettled(t *testing.T) {
 	plain, claimed := newHost(1), newHost(1)
 	var sizes []int
-	for session := range uint64(200) {
+	for session := range uint64(400) {
 		plain.as(1, 100, record.Op{Kind: record.Incr, Delta: 1})
 		c := claiming(true, record.Claim{Author: record.AuthorOf(session+1, 1), Node: 1, Floor: 100})
 		c.New[0].Routine = session < 100
 		claimed.as(1, 100, record.Op{Kind: record.Incr, Delta: 1, Claiming: c})
 		sizes = append(sizes, claimed.state.Size())
 	}
-	if sizes[7] != sizes[99] || sizes[100] <= sizes[99] || sizes[155] != sizes[199] {
+	if sizes[7] != sizes[99] || sizes[100] <= sizes[99] || sizes[347] != sizes[399] {
 		t.Errorf("the counter's sizes were %v", sizes)
 	}
 	plain.as(1, 100, record.Op{Kind: record.Incr})

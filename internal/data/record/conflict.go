@@ -78,7 +78,7 @@ func (s State) losers(archived []Sibling) []Sibling {
 			return !s.hasSeen(a.loss.dot)
 		}
 		// In the middle of a merge, history may arrive before the write that beat it.
-		return a.dismisses() || a.base.compare(&winner.base) >= 0
+		return a.dismisses() || a.base.compare(&winner.base) >= 0 && !winner.cameBackWithout(&a)
 	})
 	return slices.DeleteFunc(groupWithStandIns(all), func(g Sibling) bool { return g.dismissed(dismissals[g.base.id()]) })
 }

@@ -125,6 +125,7 @@ func (s *Sibling) retimed(op *Op, w Write) Sibling {
 	}
 	next := *s
 	next.Dot, next.Stamp, next.life = w.Dot, w.Stamp, s.life.changed(own, retimed)
+	next.pinDeadline(op.pinFloor())
 	return next
 }
 
@@ -132,6 +133,7 @@ func (s *Sibling) retimed(op *Op, w Write) Sibling {
 // ended the same deadline derive the same one, so their new counts add up.
 func (s *Sibling) reborn() *Sibling {
 	next := base{dot: s.base.dot, stamp: s.base.stamp, era: max(s.base.era+1, overText+1, s.life.longest().deadline)}
+	next.raisePin(s.base.pinned().rank, 0)
 	born := &Sibling{base: next, tallies: mergeTallies(s.floored(&next), nil), ties: s.ties, shares: s.shares}
 	born.unpark()
 	return born

@@ -47,8 +47,9 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 			ofChores = ofChores.Union(own.live)
 			continue
 		}
+		undone := first.base.kind == TypeStream && other.Stamp < min(e.deletedAt, first.base.pinned().rank) // by a DEL that followed a doubt
 		clashed = clashed || other.base.kind != first.base.kind
-		if clashed || first.base.kind == TypeHash && (e.deleted.Has(other.base.dot) || other.base.stamp < e.deletedAt || e.deletedSince(&own)) || Due(deadline, e.endedAt) {
+		if clashed || first.base.kind == TypeHash && (e.deleted.Has(other.base.dot) || other.base.rank() < e.deletedAt || e.deletedSince(&own)) || undone || Due(deadline, e.endedAt) {
 			if beaten = append(beaten, other.base.id()); !Due(deadline, e.endedAt) {
 				e.lapsed = e.lapsed.Union(e.keptBy(&own))
 			}
@@ -219,7 +220,9 @@ func (s State) clear(op *Op, winner, next *Sibling) frontier.Frontier {
 	if e.deleted, e.live = e.deleted.Union(e.live), nil; op.Kind != Set {
 		next.life = nil
 		e.beatUpTo(min(op.Floor, next.base.stamp))
-		next.base.begin(winner.base.kind, e, true)
+		if next.base.begin(winner.base.kind, e, true); op.Pins && winner.base.kind == TypeStream {
+			next.base.raisePin(e.deletedAt, 0)
+		}
 	}
 	if e.revives {
 		return e.deleted
@@ -255,13 +258,19 @@ func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, h
 	if winner.exists() {
 		by.Cond, by.Timing = Derived, KeepDeadline
 	}
-	// A new base also outranks a SET or DEL of the session that has ended uncertain.
-	if !winner.exists() || op.Floor > winner.base.stamp {
+	// It must outrank a SET or DEL of the session that has ended uncertain. With no pins, that takes a new base.
+	doubted := op.Floor > winner.base.rank()
+	if !winner.exists() || doubted && !op.Pins || winner.base.pin != nil && e.deleted.Has(winner.base.dot) {
 		*head = winner.overwritten(&by, w)
-		head.base.begin(t, e, empty)
+		if head.base.begin(t, e, empty); t == TypeStream {
+			head.base.raisePin(winner.base.pinned().rank, 0)
+		}
 	} else {
 		*head = Sibling{Write: w, base: winner.base, life: winner.life.after(wrote)}
-		head.base.value, head.base.empty = e.encode(), empty
+		if head.base.value, head.base.empty = e.encode(), empty; doubted {
+			head.Stamp = max(head.Stamp, op.Floor)
+			head.base.raisePin(op.Floor, 0)
+		}
 	}
 	head.ties = s.tiesAfter(&by, w.Dot, winner)
 	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, s.Losing()

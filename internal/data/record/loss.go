@@ -25,14 +25,14 @@ const (
 )
 
 func (s Sibling) losing(to *base, why cause) Sibling {
-	s.loss, s.ties, s.life, s.score = loss{to.dot, to.stamp, why}, nil, nil, 0
+	s.loss, s.ties, s.life, s.score, s.base.pin = loss{to.dot, to.stamp, why}, nil, nil, 0, nil
 	s.shares, s.base.author, s.deletedRows, s.expiredRows = nil, 0, nil, nil
 	return s
 }
 
-// victor is what the losers of s have lost to. The dot of a later era is older than their loss, or is none at all, like that of a blank base.
+// victor is what the losers of s have lost to. The dot of a later era, or of a pinned base, is older than their loss, or is none at all, like that of a blank base.
 func (s *Sibling) victor() *base {
-	if s.base.era != 0 || s.base.dot.Origin == blankOrigin {
+	if s.base.era != 0 || s.base.rank() != s.base.stamp || s.base.dot.Origin == blankOrigin {
 		return &base{dot: s.Dot, stamp: s.Stamp}
 	}
 	return &s.base

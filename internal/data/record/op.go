@@ -119,6 +119,7 @@ type Op struct {
 	Timing     Timing             // for Set and Expire
 	setting    uint16             // see On
 	KeepsRows  bool               // the members that it replaces go to their histories. It does not travel
+	Pins       bool               // it may; see pin.go. It does not travel
 	Key, Value []byte             // Value is for Set
 	Match      []byte             // for IfEqual and IfVersion
 	Delta      int64              // for Incr, or the time of a Timing
@@ -128,7 +129,7 @@ type Op struct {
 	Row        bool               // its node has made its key from a collection's and a member. It does not travel
 	Merging    Merging            // for a row of a stream. It does not travel: the host chooses it
 	Claiming   *Claiming          // like Author, for Incr
-	Floor      int64              // for Incr and Del; see floor.go. It does not travel: the host takes it from the Turn
+	Floor      int64              // above its session's write in doubt; see floor.go. It does not travel: the host takes it from the Turn
 	Absent     frontier.Frontier  // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
 	RestsOn    *frontier.Frontier // ties of the other keys that it may be made from, or nil. Likewise
 	Under      *Floor             // for Incr; the mesh's. It does not travel

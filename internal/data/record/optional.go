@@ -24,13 +24,14 @@ const (
 	tieForms       mask = 3         // these two bits are a number; see tie.go
 	hasLife        mask = 2 << iota // see life.go
 	hasEra                          // a number
-	hasAuthor                       // 2 bytes
+	hasAuthor                       // 2 bytes, or 6
 	hasShares                       // see claim.go
 	hasType                         // 1 byte: type × 2 + (1 if it is empty); see head.go
 	hasDeletedRows                  // a frontier
 	hasExpiredRows                  // likewise. From here on they need feature level 2
 	isDated                         // with no bytes
 	hasScore                        // 8 bytes
+	hasPin                          // see pin.go
 	unknownParts
 )
 
@@ -68,6 +69,9 @@ func (s *Sibling) mask() mask {
 	}
 	if s.score != 0 {
 		m |= hasScore
+	}
+	if s.base.pin != nil {
+		m |= hasPin
 	}
 	return m
 }
@@ -107,6 +111,9 @@ func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
 	}
 	if m&hasScore != 0 {
 		b = wire.AppendFixed(b, math.Float64bits(s.score))
+	}
+	if m&hasPin != 0 {
+		b = c.appendPin(b, s.base.pin)
 	}
 	return b
 }
@@ -150,6 +157,9 @@ func (c *Coder) readOptional(r *wire.Reader) {
 		s.score = math.Float64frombits(r.Fixed())
 	}
 	s.base.dated = m&isDated != 0
+	if m&hasPin != 0 {
+		s.base.pin = c.readPin(r)
+	}
 }
 
 func (a *base) typeByte() byte {
@@ -183,6 +193,9 @@ func (d Digest) withOptional(s *Sibling) Digest {
 	}
 	if s.expiredRows != nil {
 		d = d.With(s.expiredRows.Len())
+	}
+	if s.base.pin != nil {
+		d = d.withPin(s.base.pin)
 	}
 	return d.withShares(s.shares)
 }

@@ -98,7 +98,7 @@ func SplitMemberVersion(text string) (version string, t Type, member []byte) {
 // Shown is a row without the writes that are no part of the collection. Nor does it have
 // a loser that says the same as its winner, unless the row is a field. For a stream's, see stream_rows.go.
 func (h *Head) Shown(t Type, row State) State {
-	row = row.only(func(a *Sibling) bool { return h.shows(t, a) })
+	row = h.recounted(row.only(func(a *Sibling) bool { return h.shows(t, a) }))
 	if t == TypeHash {
 		return row
 	}
@@ -157,7 +157,7 @@ func (h *Head) Unaged(t Type, row State, horizon Horizon) State {
 
 // Hides reports whether a row takes room for writes that h does not show.
 func (h *Head) Hides(t Type, row State) bool {
-	return row.Shows() && len(h.Shown(t, row).siblings) < len(row.siblings)
+	return row.Shows() && (len(h.Shown(t, row).siblings) < len(row.siblings) || slices.ContainsFunc(row.siblings, h.recounts))
 }
 
 // Lost lists the hidden writes of a row that belong in its history: those that have lost
@@ -202,7 +202,7 @@ func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
 	for _, a := range h.Lost(t, row) {
 		hidden = append(hidden, a.losing(&base{dot: w.Dot, stamp: w.Stamp}, lapsed))
 	}
-	if shown.outlasts(w.Dot) {
+	if shown.outlasts(w.Dot) && !slices.ContainsFunc(row.siblings, h.recounts) {
 		return row.leaving(w.Dot, shown.siblings...), hidden
 	}
 	kept := *shown.winner()

@@ -44,6 +44,7 @@ type base struct {
 	stamp  int64
 	era    int64 // 0, unless that value has ended and counting has gone on; see reborn
 	value  []byte
+	pin    *pin // see pin.go
 	exists bool
 	author Author // see claim.go; a history does not keep it
 	kind   Type   // if it is no string, value is an extent; see head.go
@@ -75,7 +76,12 @@ func CompareDots(a, b frontier.Dot) int {
 
 // compare is the merge rule: the greater base wins.
 func (a *base) compare(b *base) int {
-	return cmp.Or(cmp.Compare(a.stamp, b.stamp), CompareDots(a.dot, b.dot), cmp.Compare(a.era, b.era))
+	byID := cmp.Or(CompareDots(a.dot, b.dot), cmp.Compare(a.era, b.era))
+	unpinned := cmp.Or(cmp.Compare(a.stamp, b.stamp), byID)
+	if a.pin == nil && b.pin == nil || unpinned == 0 {
+		return unpinned
+	}
+	return cmp.Or(cmp.Compare(a.rank(), b.rank()), byID, unpinned)
 }
 
 // A baseID tells the bases of one key apart.
@@ -98,10 +104,9 @@ func (s Sibling) Clone() Sibling {
 
 // String gives all of s, for a test's or a simulator's report.
 func (s Sibling) String() string {
-	if s.life == nil {
-		return fmt.Sprint(s.Write, s.base, s.tallies, s.ties, s.loss)
-	}
-	return fmt.Sprint(s.Write, s.base, s.tallies, s.ties, s.loss, *s.life)
+	pinned := *s.base.pinned()
+	s.base.pin = nil
+	return fmt.Sprint(s.Write, s.base, pinned, s.tallies, s.ties, s.loss, *cmp.Or(s.life, new(life)))
 }
 
 // Size is the memory that s points to.
@@ -146,6 +151,7 @@ func group(siblings []Sibling) []Sibling {
 		return siblings
 	}
 	sorted := slices.Clone(siblings)
+	sharePins(sorted)
 	slices.SortFunc(sorted, func(a, b Sibling) int {
 		return cmp.Or(b.base.compare(&a.base), cmp.Compare(b.Stamp, a.Stamp), CompareDots(b.Dot, a.Dot))
 	})

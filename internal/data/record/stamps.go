@@ -49,7 +49,7 @@ func (s State) StampsOfSession(session uint64, but Writer, skip frontier.Frontie
 		if !a.isBase() || a.base.kind != TypeString {
 			return !a.base.isStock()
 		}
-		return a.Writer != but && a.base.author == AuthorOf(session, a.Writer)
+		return a.Writer != but && a.base.author.is(AuthorOf(session, a.Writer))
 	}).Stamps(skip)
 }
 

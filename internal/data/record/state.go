@@ -237,8 +237,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 		return s, nil, r
 	}
 	if !op.allowed(old, existed) || op.Kind == Expire && !op.retimes(winner.deadline()) {
-		// A plain delete still leaves its marker if none outranks a write in doubt, which another island may have saved.
-		if r.Status = Skipped; op.Kind != Del || op.Floor <= winner.base.stamp || op.Cond != Always && op.Cond != Derived {
+		if r.Status = Skipped; !op.mustOutrank(winner) {
 			return s, nil, r
 		}
 	}
@@ -260,7 +259,9 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	switch {
 	case op.Kind == Incr:
 		winner = op.Under.baseFor(winner)
-		in.siblings[0] = winner.incremented(op, w, in.tallies[:0])
+		if in.siblings[0] = winner.incremented(op, w, in.tallies[:0]); op.pinFloor() != 0 && IsRow(op.Key) {
+			in.siblings[0].pinCount(op.Floor, winner)
+		}
 	case op.Kind == Expire && op.Timing.Rule() != passed:
 		in.siblings[0] = winner.retimed(op, w)
 		s.touch(&in.siblings[0])
@@ -274,6 +275,15 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	s.passOn(&in.siblings[0], replacedRows)
 	in.siblings[0].ties = s.tiesAfter(op, w.Dot, winner)
 	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, s.Losing(), r
+}
+
+// mustOutrank reports whether a plain DEL or PERSIST that finds nothing to do is a write even so.
+// It is if nothing yet outranks a write in doubt, which another island may have saved.
+func (op *Op) mustOutrank(winner *Sibling) bool {
+	if op.Cond != Always && op.Cond != Derived || op.Floor <= winner.base.stamp {
+		return false
+	}
+	return op.Kind == Del || op.Kind == Expire && op.Timing == NoDeadline && winner.exists() && op.pinFloor() > winner.base.pinned().timed
 }
 
 // Meets reports whether the condition of a Require holds.

@@ -14,10 +14,14 @@ func (s State) Version() string {
 	if !s.Written() {
 		return ""
 	}
-	if winner := s.winner(); winner.base.kind == TypeString {
+	switch winner := s.winner(); {
+	case winner.base.kind != TypeString:
+		return s.headVersion()
+	case winner.base.pinned().rank != 0: // a SET that it outranks may replace increments that it has counted
+		return winner.versionAt(s.Past().Len())
+	default:
 		return winner.version()
 	}
-	return s.headVersion()
 }
 
 // Written is false for the zero State, and for a key that only has conflicts from a backup.
@@ -25,11 +29,11 @@ func (s State) Written() bool { return len(s.siblings) > 0 }
 
 // SameVersion compares the versions of s and t, as a rule without making their text.
 func (s State) SameVersion(t State) bool {
-	winner := s.winner()
-	if winner.base.kind != TypeString && (s.Forked() || t.Forked()) {
+	winner, other := s.winner(), t.winner()
+	if winner.base.kind != TypeString && (s.Forked() || t.Forked()) || winner.base.pin != nil || other.base.pin != nil {
 		return s.Version() == t.Version()
 	}
-	return winner.sameVersion(t.winner())
+	return winner.sameVersion(other)
 }
 
 func (s *Sibling) sameVersion(t *Sibling) bool {
@@ -51,20 +55,24 @@ func (s *Sibling) steps() uint64 {
 	return s.increments() + s.life.changes()
 }
 
-func (s *Sibling) version() string {
+func (s *Sibling) version() string { return s.versionAt(s.steps()) }
+
+func (s *Sibling) versionAt(steps uint64) string {
 	if s.life.did(ended) {
-		return s.rank() + "-ended"
+		return s.rankAt(steps) + "-ended"
 	}
 	if len(s.tallies) == 0 {
-		return s.rank()
+		return s.rankAt(steps)
 	}
-	return s.rank() + "-" + string(s.total().appendText(nil))
+	return s.rankAt(steps) + "-" + string(s.total().appendText(nil))
 }
 
-func (s *Sibling) rank() string {
+func (s *Sibling) rank() string { return s.rankAt(s.steps()) }
+
+func (s *Sibling) rankAt(steps uint64) string {
 	var era string
 	if s.base.era != 0 {
 		era = fmt.Sprintf(".%016x", s.base.era) // a full stop sorts after a hyphen
 	}
-	return fmt.Sprintf("%016x-%016x-%016x%s-%016x", s.base.stamp, uint64(s.base.dot.Origin), s.base.dot.Seq, era, s.steps())
+	return fmt.Sprintf("%016x-%016x-%016x%s-%016x", s.base.rank(), uint64(s.base.dot.Origin), s.base.dot.Seq, era, steps)
 }

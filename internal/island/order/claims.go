@@ -1,18 +1,21 @@
 package order
 
-import "atoll/internal/data/record"
+import (
+	"atoll/internal/data/level"
+	"atoll/internal/data/record"
+)
 
 // claim gives a write what keeps its session's SET from replacing a later increment; see record.Claim.
 func (s *sequencer) claim(st *step) {
 	turn, c := &s.turns.turn, &s.claiming
-	if st.op.Floor = s.turns.overwriteOf(st.op.Key); st.op.Kind != record.Incr {
-		st.op.Author = record.AuthorOf(turn.Session, st.writer)
+	if s.doubt(&st.op); st.op.Kind != record.Incr {
+		st.op.Author = s.author(st.writer)
 		return
 	}
 	if c.Open == nil {
 		c.Open = func(c record.Claim) bool { return s.Roll.MayTurnUp(c.Node, c.Floor) }
 	}
-	st.op.Claiming, c.New = c, c.New[:0]
+	st.op.Claiming, c.New, c.Full = c, c.New[:0], false
 	if st.op.Floor != 0 {
 		s.want(record.NewClaim{Claim: record.Claim{Node: st.writer, Floor: st.op.Floor}, Enough: st.op.Floor})
 	}
@@ -25,11 +28,32 @@ func (s *sequencer) claim(st *step) {
 			continue
 		}
 		// The SET came before the move, but by another island's clock.
-		own := record.NewClaim{Claim: record.Claim{Author: record.AuthorOf(turn.Session, node), Node: node, Floor: min(move.Floor, turn.At) + floorSlack}}
+		own := record.NewClaim{Claim: record.Claim{Author: s.author(node), Node: node, Floor: min(move.Floor, turn.At) + floorSlack}}
 		if own.Routine = s.Roll.Here(node); move.Floor <= turn.At {
 			own.Enough = own.Floor
 		}
 		s.want(own)
+	}
+}
+
+// doubt gives an op the floor above its session's write in doubt.
+func (s *sequencer) doubt(op *record.Op) {
+	op.Floor, op.Pins = s.turns.overwriteOf(op.Key), s.Level >= level.Doubts.Level
+}
+
+// author is that of the session's writes through a node.
+func (s *sequencer) author(node record.Writer) record.Author {
+	author := record.AuthorOf(s.turns.turn.Session, node)
+	if s.Level < level.Doubts.Level {
+		return author.Narrow()
+	}
+	return author
+}
+
+// checkClaims refuses an increment that has found no room for its claim. There is some once the nodes that it is about are back.
+func (s *sequencer) checkClaims(op *record.Op) {
+	if op.Claiming != nil && op.Claiming.Full {
+		s.veto = record.Unmerged
 	}
 }
 

@@ -108,11 +108,31 @@ func changeOfHost(p *pairs, saver order.Site, first []record.Op) order.Site {
 	return heldUp(p, order.NewSite(3, secondAt+50, p.scripts, saver), first)
 }
 
+func split(p *pairs, saver order.Site, first []record.Op) order.Site {
+	return p.merge(saver, heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first))
+}
+
+func (p *pairs) merge(islands ...order.Site) order.Site {
+	merged := order.NewSite(4, secondAt+5000, p.scripts, islands...)
+	merged.Tidy(secondAt + 5000)
+	return merged
+}
+
 // pairs plays the samples on one start.
 type pairs struct {
 	*testing.T
 	scripts order.Scripts
 	start   order.Site
+	undone  func(first, second, how string)
+}
+
+func newPairs(t *testing.T, start string) *pairs {
+	p := &pairs{T: t, scripts: server.NewScripts()}
+	p.start = order.NewSite(1, startAt, p.scripts)
+	for _, command := range lines(start) {
+		p.start.Run(startAt, firstNode, opsOf(t, command))
+	}
+	return p
 }
 
 // facts has each key's value, its deadline, and each of its members.
@@ -158,17 +178,24 @@ func (p *pairs) inOrder(commands ...string) facts {
 }
 
 // everyPair checks that all which the second write has changed ends as if the first had come before it, or never.
-func everyPair(t *testing.T, fault fault, doubts map[string]doubt) {
+// For some starts, open matches the pairs that are known to fail.
+func everyPair(t *testing.T, fault fault, doubts map[string]doubt, open map[string]*regexp.Regexp) {
 	t.Parallel()
 	for name, commands := range starts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := &pairs{T: t, scripts: server.NewScripts()}
-			p.start = order.NewSite(1, startAt, p.scripts)
-			for _, command := range lines(commands) {
-				p.start.Run(startAt, firstNode, opsOf(t, command))
+			p := newPairs(t, commands)
+			stillOpen := false
+			p.undone = func(first, second, how string) {
+				if pair := first + ", then " + second; open[name] != nil && open[name].MatchString(pair) {
+					stillOpen = true
+				} else {
+					t.Errorf("%s: %s", pair, how)
+				}
 			}
-			p.playAll(fault, doubts)
+			if p.playAll(fault, doubts); open[name] != nil && !stillOpen {
+				t.Errorf("no pair that matches %s fails any longer", open[name])
+			}
 		})
 	}
 }
@@ -190,16 +217,28 @@ func (p *pairs) playAll(fault fault, doubts map[string]doubt) {
 				}
 				got := p.play(first, second, doubts[how], fault)
 				for _, fact := range changed {
-					// A collection takes its deadline along with its last member, in either order.
-					emptied := got.moot(fact) && after[first].moot(fact) && opsOf(p.T, first)[0].Kind >= record.Read
-					if got[fact] != alone[fact] && !emptied && (got[fact] == after[first][fact] || got[fact] != p.inOrder(first, second)[fact]) {
-						p.Errorf("%s | undoes | %s | (%s): %s is %q, not %q", first, second, how, fact, got[fact], alone[fact])
-						break
+					if got[fact] == alone[fact] || got.moot(fact) && got.tookMembers(before) ||
+						got[fact] == p.inOrder(first, second)[fact] && (got[fact] != after[first][fact] || got.tookMembers(before)) {
+						continue
 					}
+					p.undone(first, second, fmt.Sprintf("with the doubt of a %s, %s is %q and not %q", how, fact, got[fact], alone[fact]))
+					break
 				}
 			}
 		}
 	}
+}
+
+// tookMembers reports whether none of the members that k had is left. Its deadline and groups go with those, in either order.
+func (f facts) tookMembers(before facts) (took bool) {
+	for name := range before {
+		if strings.HasPrefix(name, "k ") && name != "k ends" {
+			if took = true; f[name] != "" {
+				return false
+			}
+		}
+	}
+	return took
 }
 
 // moot reports whether a fact is the deadline of a missing key.
@@ -249,8 +288,47 @@ func anyDoubt(epoch uint64) map[string]doubt {
 	return doubts
 }
 
-func TestNoWriteThatIsHeldUpUndoesItsSessionsNext(t *testing.T) { everyPair(t, heldUp, anyDoubt(0)) }
+func TestNoWriteThatIsHeldUpUndoesItsSessionsNext(t *testing.T) {
+	everyPair(t, heldUp, anyDoubt(0), nil)
+}
 
 func TestNoWriteUndoesItsSessionsNextAtANewHost(t *testing.T) {
-	everyPair(t, changeOfHost, anyDoubt(1))
+	everyPair(t, changeOfHost, anyDoubt(1), nil)
+}
+
+func TestNoWriteUndoesItsSessionsNextInAMerge(t *testing.T) {
+	const retyped = `^(P?SET|MSET|ATOLL.(SET|REPLACE|ONCE|EXEC.*SET)|EVAL.*'SET').*, then .*(EXPIRE|PERSIST|[HZ]INCRBY)`
+	everyPair(t, split, withFloors, map[string]*regexp.Regexp{
+		"missing": regexp.MustCompile(`^(H|SADD|Z|GEO|X|ATOLL.LOAD|EVAL.*HINCRBY).*, then (IN|DE)CR`), // a new collection beats a new counter
+		"number":  regexp.MustCompile(`^PEXPIREAT k 1, then (IN|DE)CR`),
+		"hash":    regexp.MustCompile(retyped),
+		"set":     regexp.MustCompile(retyped + `|^Z.*STORE.*, then .*EXPIRE`),
+		"zset":    regexp.MustCompile(retyped),
+		"stream":  regexp.MustCompile(retyped + `|^X(GROUP|READGROUP|ACK|CLAIM|AUTOCLAIM).*, then X(GROUP SETID|READGROUP|CLAIM|AUTOCLAIM)`),
+	})
+}
+
+// Another app goes on in the island that has the uncertain write, or never got it.
+func TestAWriteAfterADoubtMergesWithOthersAsUsual(t *testing.T) {
+	const never = "EVAL return(1) 1 k"
+	for _, c := range []struct{ start, first, second, other, want string }{
+		{"SET k 40", "EXPIRE k 9000", "PERSIST k", "INCR k", "map[k:41]"},
+		{"INCRBY k 40", never, "EXPIRE k 500", "INCR k", "map[k:41 k ends:151]"},
+		{"SET k old", "SET k own", "EXPIRE k 500", "SET k later", "map[k:later]"},
+		{"SET k old", never, "EXPIRE k 500", "EXPIRE k 900", "map[k:old k ends:191]"},
+		{"HSET k a 1", never, "HSET k b 2", "DEL k", "map[]"},
+		{"SADD k a", never, "SADD k a", "EXPIRE k 500", `map[k ends:151 k set "a":"" 1]`},
+		{"HSET k a 40 b 7", "DEL k", "HINCRBY k a 5", never, `map[k hash "a":"5" 1]`},
+		{"HSET k a 40", never, "HINCRBY k a 5", "HINCRBY k a 1", `map[k hash "a":"46" 1]`},
+	} {
+		p := newPairs(t, c.start)
+		got := p.play(c.first, c.second, byNode, func(p *pairs, saver order.Site, first []record.Op) order.Site {
+			other := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first)
+			other.Run(secondAt+3000, otherNode, opsOf(t, c.other))
+			return p.merge(saver, other)
+		})
+		if maps.DeleteFunc(got, func(_, value string) bool { return value == "" }); fmt.Sprint(got) != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
 }

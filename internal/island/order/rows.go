@@ -114,7 +114,7 @@ func (s *sequencer) closeRows() {
 	if s.isChore() && !empty && s.tendHead(o) {
 		return
 	}
-	op.Floor = s.turns.turn.Overwrites.Of(op.Key)
+	s.doubt(op)
 	op.Absent, op.RestsOn = s.absent(op, o.state), s.restsOn(op)
 	*op = op.Timed(s.clock)
 	next, hidden := o.state.WithRows(op, o.event.In(o.kind), empty, record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})

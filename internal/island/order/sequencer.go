@@ -347,6 +347,7 @@ func (s *sequencer) run(st *step) record.Result {
 	st.op.On(s.clock)
 	st.op.KeepsRows = s.spares(st, state) || keepsRows
 	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)
+	s.checkClaims(&st.op)
 	if hidden = s.unaged(state, hidden); st.op.KeepsRows {
 		hidden = append(hidden, state.Displaced(next)...)
 	}

@@ -46,13 +46,16 @@ func (in *island) learn(key string, s record.State, saw Set) {
 // and learn from each other whole stores, or single records in any order.
 // In about half of the histories, keys have deadlines, and in about half, claims and fractions.
 func Draw(t *rapid.T) []Step {
-	return draw(t, rapid.Bool().Draw(t, "deadlines"), rapid.Bool().Draw(t, "claims"))
+	return draw(t, rapid.Bool().Draw(t, "deadlines"), rapid.Bool().Draw(t, "claims"), false)
 }
 
 // DrawWith is Draw with no claims or fractions, and with deadlines or without.
-func DrawWith(t *rapid.T, deadlines bool) []Step { return draw(t, deadlines, false) }
+func DrawWith(t *rapid.T, deadlines bool) []Step { return draw(t, deadlines, false, false) }
 
-func draw(t *rapid.T, deadlines, claims bool) []Step {
+// DrawPinned is Draw with deadlines, some of which follow a doubt.
+func DrawPinned(t *rapid.T) []Step { return draw(t, true, rapid.Bool().Draw(t, "claims"), true) }
+
+func draw(t *rapid.T, deadlines, claims, pins bool) []Step {
 	var steps []Step
 	var origins uint64
 	newOrigin := func() frontier.Dot {
@@ -66,7 +69,7 @@ func draw(t *rapid.T, deadlines, claims bool) []Step {
 	pick := rapid.IntRange(0, len(islands)-1)
 	for n := rapid.IntRange(1, 64).Draw(t, "steps"); len(steps) < n; {
 		in := islands[pick.Draw(t, "island")]
-		steps = append(steps, in.write(t, len(steps), deadlines, claims))
+		steps = append(steps, in.write(t, len(steps), deadlines, claims, pins))
 		switch rapid.IntRange(0, 5).Draw(t, "then") {
 		case 3:
 			from := islands[pick.Draw(t, "from")]
@@ -83,7 +86,7 @@ func draw(t *rapid.T, deadlines, claims bool) []Step {
 	return steps
 }
 
-func (in *island) write(t *rapid.T, index int, deadlines, claims bool) Step {
+func (in *island) write(t *rapid.T, index int, deadlines, claims, pins bool) Step {
 	op := DrawOp(t)
 	if op.Kind == record.Incr {
 		op.Floor = max(0, rapid.Int64Range(-40, 25).Draw(t, "floor"))
@@ -96,7 +99,7 @@ func (in *island) write(t *rapid.T, index int, deadlines, claims bool) Step {
 		s.drawFraction(t)
 	}
 	if deadlines {
-		s.applyTimed(t)
+		s.applyTimed(t, pins)
 	} else {
 		s.After, s.Hidden, s.Result = s.Before.Apply(s.Op, s.Write)
 	}
@@ -133,7 +136,7 @@ func (s *Step) drawFraction(t *rapid.T) {
 }
 
 // applyTimed may give the step a deadline, or make it the end of a value whose deadline has come.
-func (s *Step) applyTimed(t *rapid.T) {
+func (s *Step) applyTimed(t *rapid.T, pins bool) {
 	const second = 1000
 	clock := record.Clock{Now: second * rapid.Int64Range(1, 12).Draw(t, "now"), Setting: uint16(rapid.IntRange(0, 5).Draw(t, "setting") / 5)}
 	clock.Sure = clock.Now - 2*second
@@ -149,6 +152,9 @@ func (s *Step) applyTimed(t *rapid.T) {
 	}
 	if s.Op.Kind == record.Set || s.Op.Kind == record.Expire {
 		s.Op.Timing, s.Op.Delta = timing, second*rapid.Int64Range(0, 14).Draw(t, "time")
+	}
+	if pins && s.Op.Kind == record.Expire {
+		s.Op.Pins, s.Op.Floor = true, max(0, rapid.Int64Range(-40, 25).Draw(t, "pin"))
 	}
 	s.Op.On(clock)
 	s.After, s.Hidden, s.Result = s.Before.Apply(s.Op, s.Write)

@@ -1,0 +1,134 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// A change of deadline, or of a member, keeps its key's base. So an uncertain write of its app, which another island
+// has saved, would undo it. A new base would prevent that, but would also beat the other side's increments and later writes.
+//
+// A pin keeps the base, and only ranks it at the floor of the doubt. A history does not keep it, and it is never
+// changed in place. It needs feature level 2. See journal/decisions/pins.md.
+type pin struct {
+	rank  int64 // the base beats those that are stamped below this
+	timed int64 // its deadline holds for the siblings that are stamped below this
+
+	// A row's increments with a floor from counted on began with the write first, which replaced the write before.
+	counted       int64
+	before, first frontier.Dot
+}
+
+var noPin pin
+
+func (a *base) pinned() *pin { return cmp.Or(a.pin, &noPin) }
+
+// rank is the stamp by which a wins or loses.
+func (a *base) rank() int64 { return max(a.stamp, a.pinned().rank) }
+
+// raisePin leaves an unpinned base so, if both are 0.
+func (a *base) raisePin(rank, timed int64) {
+	if p := *a.pinned(); rank > p.rank || timed > p.timed {
+		p.rank, p.timed = max(p.rank, rank), max(p.timed, timed)
+		a.pin = new(p)
+	}
+}
+
+// pinFloor is Floor, if op may pin.
+func (op *Op) pinFloor() int64 {
+	if op.Pins {
+		return op.Floor
+	}
+	return 0
+}
+
+// pinDeadline follows an Expire. A head needs no rank for that: a delete that it outranked would still take its members.
+func (s *Sibling) pinDeadline(floor int64) {
+	if floor <= max(s.base.stamp, 0) {
+		return
+	}
+	if s.Stamp = max(s.Stamp, floor); s.base.kind == TypeString {
+		s.base.raisePin(floor, 0)
+	}
+	s.base.raisePin(0, floor)
+}
+
+// sharePins applies each sibling's pin to the others, before they are grouped.
+func sharePins(siblings []Sibling) {
+	var latest pin
+	var timed *Sibling
+	for i := range siblings {
+		if p := siblings[i].base.pinned(); p.timed > latest.timed {
+			latest, timed = *p, &siblings[i]
+		}
+	}
+	for i := range siblings {
+		s := &siblings[i]
+		if timed != nil && s.Stamp < latest.timed && s.base.kind == timed.base.kind && !s.life.did(ended) {
+			s.life = timed.life
+		}
+		for j := 0; s.base.pin != nil && j < len(siblings); j++ {
+			if other := &siblings[j].base; other.compare(&s.base) == 0 {
+				other.raisePin(s.base.pin.rank, s.base.pin.timed)
+			}
+		}
+	}
+}
+
+// cameBackWithout reports whether a pin has made the base of s win again, after a had lost with increments that s lacks.
+func (s *Sibling) cameBackWithout(a *Sibling) bool {
+	return s.base.rank() > s.base.stamp && a.base.compare(&s.base) == 0 && !slices.Equal(mergeTallies(s.tallies, a.tallies), s.tallies)
+}
+
+// pinCount follows the increment s of a row, which has replaced before.
+func (s *Sibling) pinCount(floor int64, before *Sibling) {
+	if before.exists() && before.floorFor(floor) > before.floorFor(0) {
+		s.base.pin = &pin{counted: floor, before: before.Dot, first: s.Dot}
+	}
+}
+
+// recounts reports whether a delete of the collection has taken the count that a's pinned increments were added to, and has not seen them.
+func (h *Head) recounts(a Sibling) bool {
+	p := a.base.pin
+	return p != nil && p.counted != 0 && h.deleted.Has(p.before) && !h.deleted.Has(p.first)
+}
+
+// recounted has such increments count from nothing, on the base that the deleting island would give them.
+func (h *Head) recounted(row State) State {
+	if !slices.ContainsFunc(row.siblings, h.recounts) {
+		return row
+	}
+	row.siblings = slices.Clone(row.siblings)
+	for i, a := range row.siblings {
+		if h.recounts(a) {
+			row.siblings[i].base = base{dot: a.base.dot, stamp: a.base.stamp, era: a.reborn().base.era}
+			row.siblings[i].tallies = slices.DeleteFunc(slices.Clone(a.tallies), func(t tally) bool { return t.floor < a.base.pin.counted })
+		}
+	}
+	return row
+}
+
+// The encoding is
+//
+//	pin = rank, timed, counted, and unless that is 0: before, first
+func (c *Coder) appendPin(b []byte, p *pin) []byte {
+	if b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, p.rank), p.timed), p.counted); p.counted != 0 {
+		b = c.AppendDot(c.AppendDot(b, p.before), p.first)
+	}
+	return b
+}
+
+func (c *Coder) readPin(r *wire.Reader) *pin {
+	p := &pin{rank: r.Int(), timed: r.Int(), counted: r.Int()}
+	if p.counted != 0 {
+		p.before, p.first = c.ReadDot(r), c.ReadDot(r)
+	}
+	return p
+}
+
+func (d Digest) withPin(p *pin) Digest {
+	return d.With(uint64(p.rank)).With(uint64(p.timed)).With(uint64(p.counted)).With(p.before.Seq).With(p.first.Seq)
+}

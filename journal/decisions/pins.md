@@ -1,0 +1,25 @@
+# Pins: outranking a write in doubt without a new base
+
+**Problem.** A floor lets a later `SET` outrank its session's uncertain write, since a `SET` makes a new base. A change of deadline keeps the old base, so the uncertain write won the merge. A change of a member did make a new base, and so escaped other apps' later writes too. A test of all ordered pairs of writes across a split failed 3,815 plays, leaving out streams. Some of those were faults of its first judge.
+
+| Option | Verdict |
+|---|---|
+| A new base for a deadline too | The other side's increments go to the history. A rate limiter's uncertain script would be enough. On paper. |
+| Carry the deadline onto the winner, as with increments | If the uncertain `SET … EX 5` has ended, no value is left to persist. On paper. |
+| Write all members again, so that an uncertain `DEL` loses whole | It has no bound, and undoes other apps' deletes. On paper. |
+| Keep the base, and rank it at the floor | Chosen (`record/pin.go`). |
+
+Siblings on one base fold as before, pinned or not. A pin beats only what is stamped below the floor. A pin from a change of deadline also gives its deadline to such siblings.
+
+A `SET` below the floor can replace increments that a pinned counter has counted, so its count of increments can fall. Its version therefore counts all the records that the key has seen.
+
+**What the property tests found.** In 15,000 random histories, one version fell: a claim below the pin made a counter of a text, and then went. Such a claim no longer does that, and 40,000 histories then passed. Increments that a third island had archived were hidden once their base won again, and are now listed.
+
+**Cost.** A base takes 8 bytes more while it is being worked on. Only pinned keys are larger in the store and the feed. Adopting a conflict in another island can raise a pinned key's version with no change of value.
+
+**Left.** `TestNoWriteUndoesItsSessionsNextInAMerge` expects the first four to fail.
+- An uncertain write that makes a collection beats a later increment of the missing key, which goes to the history.
+- So does an uncertain deadline that is already past.
+- An uncertain write that gives a collection's key another type keeps its own deadline, and not a later one. If it loses to a later write of a member, the old members are still gone.
+- An uncertain command on a consumer group can beat a later one on that group.
+- If another app writes the key after the floor, a longer uncertain deadline beats a shorter later one, and a deleted stream keeps the uncertain entry. Timers have no stamps of their own.

@@ -10,6 +10,6 @@
 
 **Tests.** `TestARestedClientsCommandIsNotCutToFitBeforeAnEarlierWrite`, `TestWhatIsLeftOfACommandThatARivalHasOvertaken` and `TestADepartedClientsTransferIsNotCutInHalf`. Two older tests sent the rival first and demanded the cut, which is this bug. They now send the command first, and expect what they did.
 
-**Cost.** The command's other keys are not written either.
+**Cost.** The command's other keys are not written either. At first that held for the other members of an `SADD` or `HSET` too, as a model-run tester of the fix found (`joins/closed-write-is-dropped-after-an-earlier-write`). Those are cut member by member again.
 
 **Left.** `clients/closed-write-goes-before-earlier-writes` wants the rested connection's write to come last. It no longer gives a total that fits no order, but the write is dropped. Its packets are those of `sessions/delayed-write-replaces-later`, where the network has held the write, and it must not come last. One of the two must lose, and the write that was confirmed is kept.

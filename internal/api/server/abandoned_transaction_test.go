@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -45,12 +46,13 @@ func handedOver(t *testing.T, command, rival string, fate order.Fate, gotAhead b
 		serve = f.leaves(t, command)
 	}
 	app.send(rival)
-	if f.awaitOps(1); !gotAhead {
+	rivalOps, _ := OpsOf(bytes.Fields([]byte(rival))...)
+	if f.awaitOps(len(rivalOps)); !gotAhead {
 		serve = f.leaves(t, command)
 	}
 	outcome := order.Outcome{Fate: fate}
 	if fate == order.Saved {
-		outcome.Results = make([]record.Result, 1)
+		outcome.Results = make([]record.Result, len(rivalOps))
 	}
 	inFlight := f.takeWaiting()
 	time.AfterFunc(20*time.Millisecond, func() { inFlight.Done(outcome) })
@@ -123,6 +125,9 @@ func TestARestedClientsCommandIsNotCutToFitBeforeAnEarlierWrite(t *testing.T) {
 		if ops := handedOver(t, command, rival, order.Saved, false); len(ops) > 0 {
 			t.Errorf("%s, after %s, has become %d ops", command, rival, len(ops))
 		}
+	}
+	if ops := handedOver(t, "SADD s a b", "SADD s a", order.Saved, false); len(ops) != 2 {
+		t.Errorf("an add of an old member and a new one has become %d ops", len(ops))
 	}
 }
 

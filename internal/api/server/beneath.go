@@ -55,8 +55,9 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 	rivals, since := &c.server.rivals, f.sent.quietSince
 	moved := make([]int, 0, len(ops)+1) // where in kept each op's part starts
 	reordered := false
-	sentAfter := since // a rival from before this may have been answered before the command was sent
-	if f.sent.silence() >= briefBurst {
+	sentAfter := since                                                       // a rival from before this may have been answered before the command was sent
+	onMembers := ops[0].Kind == record.Open && int(ops[0].Delta) == len(ops) // of one collection, which merge one by one in any case
+	if f.sent.silence() >= briefBurst && !onMembers {
 		sentAfter = f.sent.by
 	}
 	var hidden []byte // a collection that a rival has replaced

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
 )
 
 // overwrittenSince reports whether a write whose client has gone goes before another node's SET or DEL of its key, which then hides it.
@@ -26,10 +27,35 @@ func (s *sequencer) restsOnOthers(st *step) bool {
 }
 
 // spares reports whether a write keeps the value that it replaces as a conflict. A stream's rows have none.
+// Such values take at most half of a request's room, so that they get no honest write refused.
 func (s *sequencer) spares(st *step, state record.State) bool {
 	spared := s.request[0].op.Spared
-	if spared.Since == 0 || record.IsRow(st.op.Key) && s.opened.kind == record.TypeStream {
+	if spared.Since == 0 || record.IsRow(st.op.Key) && s.opened.kind == record.TypeStream || s.builder.Size()-s.sizeBefore > maxEncodedBytes/2 {
 		return false
 	}
 	return spared.Covers(state, record.Write{Dot: s.firstDot, Stamp: s.turns.farthest(), Writer: st.writer})
+}
+
+// spareMembers is spares for a write that replaces a whole collection, which has no record for each member.
+func (s *sequencer) spareMembers(st *step) {
+	if s.request[0].op.Spared.Since == 0 || st.op.Kind != record.Set && st.op.Kind != record.Del || st.op.WantOld {
+		return
+	}
+	state := s.living(st).Clone()
+	head, looked := state.Head(), 0
+	if !head.Exists || !state.Meets(&st.op) || !s.spares(st, state) || s.overwrittenSince(st, state) {
+		return
+	}
+	for name := range s.draftOf(st.op.Key, &head).From("") {
+		if looked >= min(MaxMovedMembers, s.work.spareWork(workSteps)/2) {
+			break
+		}
+		looked++
+		key := record.AppendRowKey(nil, head.Type, st.op.Key, name)
+		_, isEntry := stream.RunOf(head.Type, []byte(name))
+		if row := head.Shown(head.Type, s.state(&step{op: record.Op{Key: key}})); s.spares(st, row) && (isEntry || head.Type != record.TypeStream) {
+			s.add(key, record.State{}, head.WithoutStrays().Lost(head.Type, row.Clone()))
+		}
+	}
+	s.payFor(looked, workSteps, 0)
 }

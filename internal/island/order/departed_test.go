@@ -123,3 +123,22 @@ func TestADepartedClientsTransferIsNotCutInHalf(t *testing.T) {
 		t.Errorf("the depot has %q, and the tank %q", depot, tank)
 	}
 }
+
+func TestSparingChangesNothingElseOfADel(t *testing.T) {
+	k, spared := []byte("k"), record.Spared{Since: 1, OwnNodes: true}
+	north, south := NewSite(1, 1000, nil), NewSite(2, 1000, nil)
+	for member, s := range map[string]Site{"north": north, "south": south} {
+		s.Run(1000, 1, []record.Op{record.OpenOp(record.TypeSet, k, 1), {Key: record.AppendRowKey(nil, record.TypeSet, k, member)}})
+	}
+	del := []record.Op{{Kind: record.Del, Key: k, Spared: spared}}
+	for i := range byte(50) {
+		north.Run(1000, 1, []record.Op{{Key: []byte{i}, Value: make([]byte, 60_000)}})
+		del = append(del, record.Op{Kind: record.Del, Key: []byte{i}})
+	}
+	if !north.Run(2000, 1, del) {
+		t.Fatal("it was refused")
+	}
+	if merged := NewSite(3, 3000, nil, north, south).Store().Inspect(k); !merged.Exists || len(merged.Conflicts) != 1 {
+		t.Errorf("the other island's add has survived: %v, with %d conflicts", merged.Exists, len(merged.Conflicts))
+	}
+}

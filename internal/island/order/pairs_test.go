@@ -304,7 +304,7 @@ func TestNoWriteUndoesItsSessionsNextInAMerge(t *testing.T) {
 		"hash":    regexp.MustCompile(retyped),
 		"set":     regexp.MustCompile(retyped + `|^Z.*STORE.*, then .*EXPIRE`),
 		"zset":    regexp.MustCompile(retyped),
-		"stream":  regexp.MustCompile(retyped + `|^X(GROUP|READGROUP|ACK|CLAIM|AUTOCLAIM).*, then X(GROUP SETID|READGROUP|CLAIM|AUTOCLAIM)`),
+		"stream":  regexp.MustCompile(retyped + `|^X(GROUP|READGROUP|ACK|CLAIM|AUTOCLAIM).*, then X(GROUP SETID|GROUP DELCONSUMER|READGROUP|CLAIM|AUTOCLAIM)`),
 	})
 }
 

@@ -331,6 +331,7 @@ func (s *sequencer) run(st *step) record.Result {
 	default:
 		return s.ask(st)
 	}
+	s.spareMembers(st)
 	state, keepsRows := s.replaceable(st)
 	w := s.write(st.writer)
 	if w.Stamp = s.turns.admit(&st.op, state); s.turns.late {
@@ -345,10 +346,10 @@ func (s *sequencer) run(st *step) record.Result {
 	st.op.Absent, st.op.RestsOn = s.absent(&st.op, state), s.restsOn(&st.op)
 	st.op.Under = s.floorFor(&st.op, state)
 	st.op.On(s.clock)
-	st.op.KeepsRows = s.spares(st, state) || keepsRows
+	st.op.KeepsRows = keepsRows
 	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)
 	s.checkClaims(&st.op)
-	if hidden = s.unaged(state, hidden); st.op.KeepsRows {
+	if hidden = s.unaged(state, hidden); keepsRows || s.spares(st, state) && state.Type() == record.TypeString {
 		hidden = append(hidden, state.Displaced(next)...)
 	}
 	s.add(st.op.Key, next, hidden)

@@ -6,10 +6,12 @@
 
 **Cause.** Such a command is put before writes that may have got ahead of it, by leaving keys out. That is right only if the other write was blind, and had not been answered when the command was sent. The node assumed both, for every write since the connection's last reply.
 
-**Fix.** After a silence, the node cuts a command only for a write that arrived after it. Wherever it is not sure, it leaves the whole command out. The host refuses a request whole, if the part that it would skip is no blind write.
+**Fix.** After a silence, the node cuts a command only for a write that arrived after it. Wherever it is not sure, and a part would be left, the whole command runs last and [keeps what it replaces](proxy-brief-hold-lost-a-value.md). The host refuses a request whole, if the part that it would skip is no blind write.
 
 **Tests.** `TestARestedClientsCommandIsNotCutToFitBeforeAnEarlierWrite`, `TestWhatIsLeftOfACommandThatARivalHasOvertaken` and `TestADepartedClientsTransferIsNotCutInHalf`. Two older tests sent the rival first and demanded the cut, which is this bug. They now send the command first, and expect what they did.
 
-**Cost.** The command's other keys are not written either. At first that held for the other members of an `SADD` or `HSET` too, as a model-run tester of the fix found (`joins/closed-write-is-dropped-after-an-earlier-write`). Those are cut member by member again.
+**Cost.** If the network has really held such a command, and its app has no token, it now replaces the app's later write. That goes to the history, from feature level 2 on.
 
-**Left.** `clients/closed-write-goes-before-earlier-writes` wants the rested connection's write to come last. It no longer gives a total that fits no order, but the write is dropped. Its packets are those of `sessions/delayed-write-replaces-later`, where the network has held the write, and it must not come last. One of the two must lose, and the write that was confirmed is kept.
+**What failed.** The first fix left the whole command out. A model-run tester of it showed that this drops honest writes with no fault (`joins/closed-write-is-dropped-after-an-earlier-write`).
+
+**Left.** A rested connection's lone `SET` is still dropped if its machine has set the key during the silence, and so is one such field of an `HSET`. So `clients/closed-write-goes-before-earlier-writes` still fails in one of its four parts. Its packets are those of `sessions/delayed-write-replaces-later`, where the network has held the write, and it must not come last.

@@ -119,10 +119,11 @@ func TestADepartedClientsTransactionGoesBeforeItsRival(t *testing.T) {
 	}
 }
 
-// The rival may have been answered before the command was sent, so only all of the command or none is right.
+// The rival may have been answered before the command was sent, so all of the command runs, and keeps what it replaces.
 func TestARestedClientsCommandIsNotCutToFitBeforeAnEarlierWrite(t *testing.T) {
 	for command, rival := range map[string]string{"MSET a 1 b 2": "SET b 0", "RENAME a b": "SET b 0", "SET b 100": "INCR b", "ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5": "DEL a"} {
-		if ops := handedOver(t, command, rival, order.Saved, false); len(ops) > 0 {
+		whole, _ := OpsOf(bytes.Fields([]byte(command))...)
+		if ops := handedOver(t, command, rival, order.Saved, false); len(ops) != len(whole) || ops[0].Spared.Since == 0 {
 			t.Errorf("%s, after %s, has become %d ops", command, rival, len(ops))
 		}
 	}
@@ -137,7 +138,7 @@ func TestWhatIsLeftOfACommandThatARivalHasOvertaken(t *testing.T) {
 		want           int
 	}{
 		{"EVAL return(1) 1 a", "SET a later", 0},
-		{"MSET a 1 b 2", "APPEND a x", 0},
+		{"MSET a 1 b 2", "APPEND a x", 2},
 		{"ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5", "GETSET b 0", 2},
 		{"XREADGROUP GROUP g c STREAMS a b > >", "DEL b", 2}, // which cannot be worded as a reply
 	} {

@@ -50,11 +50,11 @@ func (c *conn) putInOrder(f *flight) bool {
 }
 
 // beneathRivals gives the ops that leave a command's keys as if it had come first. If what it would have read is gone, it comes last, as in Redis.
-// It gives none unless that order is sure to be possible, since a part of a command may fit no order at all.
+// So it does if only a part would be left and that order may be impossible, since the part might fit no order at all; see spared.
 func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 	rivals, since := &c.server.rivals, f.sent.quietSince
 	moved := make([]int, 0, len(ops)+1) // where in kept each op's part starts
-	reordered := false
+	var reordered, unsure bool
 	sentAfter := since                                                       // a rival from before this may have been answered before the command was sent
 	onMembers := ops[0].Kind == record.Open && int(ops[0].Delta) == len(ops) // of one collection, which merge one by one in any case
 	if f.sent.silence() >= briefBurst && !onMembers {
@@ -84,7 +84,9 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		case hides:
 			reordered = true
 		case rivals.Hides(f.sent.Writer, &op, since):
-			return nil
+			if unsure = true; op.Kind == record.Open {
+				hidden, kept = op.Key, append(kept, op)
+			}
 		case op.Kind == record.Open, op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather, op.Kind.ForStream(): // a RENAME without it would lose the value
 			return ops
 		case certainty != guard.Sure && op.Kind.Counts() && len(ops) > 1: // the rival may have failed, or built on the old count
@@ -92,11 +94,16 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		default:
 			later, _ := rivals.Recount(f.sent.Writer, &op, sentAfter)
 			beneath := ahead.Beneath(nil, op)
-			if certainty != guard.Sure || later != ahead || beneath == nil {
-				return nil
+			unsure = unsure || certainty != guard.Sure || later != ahead || beneath == nil
+			if reordered = true; certainty == guard.Sure {
+				kept = append(kept, beneath...)
 			}
-			kept, reordered = append(kept, beneath...), true
 		}
+	}
+	if unsure && slices.ContainsFunc(kept, func(op record.Op) bool { return op.Kind.ChangesValue() && op.Kind != record.Open }) {
+		return ops
+	} else if unsure {
+		return nil
 	}
 	f.reordered = f.reordered || reordered
 	moved = append(moved, len(kept))

@@ -47,7 +47,7 @@ func (s *sequencer) spareMembers(st *step) {
 		return
 	}
 	for name := range s.draftOf(st.op.Key, &head).From("") {
-		if looked >= min(MaxMovedMembers, s.work.spareWork(workSteps)/2) {
+		if looked >= min(MaxMovedMembers, s.spareWork(workSteps)/2) {
 			break
 		}
 		looked++

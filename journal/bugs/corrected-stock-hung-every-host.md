@@ -11,3 +11,5 @@
 **Test.** `TestLookingForTwinsJoinsAKeyOnce`: one look took 154 MB before. In the case `known/corrected-stock-hangs-every-host`, the longest wait is now 0.1 s.
 
 **Cost.** None. Reading a stock with 4,000 corrections in two siblings went from 2.6 to 0.8 ms (`BenchmarkCorrectedStock`).
+
+**Left.** Each take still logs the whole ledger. With 4,800 corrections, two pipelines of 1,000 takes got about 100 a second, and another key once waited 2.6 s.

@@ -20,3 +20,17 @@ The price is that a member of a later, expired collection of the north's comes b
 ## Checks
 
 `TestEverySavedWriteIsAccountedFor` gives each write one bit of its value. After every step on three sites, each write that a site knows must be shown, listed, replaced by a command that saw it, or past a deadline that it preceded. A renewed collection must be whole, and no version may fall. It shortens a failing history to the steps that it needs.
+
+## Cost
+
+A host's whole work on one write, in µs, from two alternating runs on a busy machine (`BenchmarkMembers`). Allocations did not change.
+
+| | Before | After |
+|---|---|---|
+| `SET` | 2.7, 2.9 | 2.8, 2.9 |
+| `HSET` | 10.8, 8.9 | 9.4, 12.2 |
+
+## Left
+
+- Two sides may each create a collection, and only one give it a deadline. Its members end if that end is logged before the merge, and otherwise get the other's longer life. So the order of three islands' meetings can still decide what has expired. It can also decide which edits of a hash lose to a `DEL` that follows an uncertain write. About 1 in 50 random histories differed in these ways.
+- Counts that two sides begin after different deadlines have different eras, and do not add up. Folding the running eras was reasoned out and not built: a version would fall when one of them ended.

@@ -15,7 +15,18 @@ A warning names hashes, and a node remembers the hashes that its table has had. 
 |---|---|---|
 | 100 users, real processes: the last lock granted twice | 2.3 to 3.1 s | 0.1 s |
 | 250 users, simulated: one host within 2 s | No | Yes, and nobody waits |
-| The same, all changed on one side or both | No | Yes, and users wait for 0.7 s |
+| The same, all changed on one side or both | No | Yes, and users wait for 0.2 to 0.7 s |
+
+A model-run tester then found long waits on thinner links, also for unchanged users, who share the buckets. Each gateway fetched its own copy, and sent its warnings back across the link.
+
+| Users waited, simulated | 100 changed, 64 kbit/s | 200 changed, 128 kbit/s |
+|---|---|---|
+| At first | 25 s | 7.2 to 9.4 s |
+| No warning to the node that offered | 11 s | |
+| Also one copy for a site | 8.5, 9 and 25 s | 3.9 to 5.9 s |
+| Also zstd for S2 | | 1.7 to 4.8 s |
+
+On real processes, 64 kbit/s went from 19 s to 10, which is still over 5. With one user changed, the simulated site has no host for 9 to 10 s after that heal either. The stream of writes saved up to 5 s there, but would hold up elections. Hashes of single users would spare the unchanged ones, and were not tried.
 
 ## Which stalls put a node in doubt
 

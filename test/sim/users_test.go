@@ -169,3 +169,36 @@ func TestABriefStallLeavesACutOffNodeSureOfItsUsers(t *testing.T) {
 		b.Mend()
 	})
 }
+
+func TestChangedUsersCrossAVeryThinLinkInTime(t *testing.T) {
+	const mesh = `
+name: pair
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 3, ram_gib: [64, 32, 16], lan: {rtt: 1ms, jitter: 0s, loss: 0, mbit: 100}}
+  - {name: b, nodes: 5, ram_gib: [12, 8, 4], lan: {rtt: 1ms, jitter: 0s, loss: 0, mbit: 100}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 40ms, jitter: 0s, loss: 0, mbit: 20}
+`
+	onSeeds(t, mesh, idle(), func(b bench) {
+		b.addUsers("a-0", 200)
+		b.Do("{do: link, name: ab, mbit: 0.128}")
+		b.Run(8 * time.Second)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(8 * time.Second)
+		b.setUsers("a-0", 200, "resetpass")
+		b.Do("{do: heal}")
+		var waited time.Duration
+		for range 300 {
+			if b.Run(100 * ms); b.Machine("b-4").Node.AwaitedUsers() != 0 {
+				waited += 100 * ms
+			}
+		}
+		if b.t.Log("users waited for", waited); waited > electionLimit {
+			b.t.Fail()
+		}
+		b.Do("{do: link, name: ab, mbit: 20}")
+		b.Mend()
+	})
+}

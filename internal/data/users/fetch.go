@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 
 	"atoll/internal/data/wire"
 )
@@ -17,11 +17,12 @@ import (
 
 // The byte after wire.KindUserMarks. A number and some marks follow it.
 const (
-	noteSummary = iota // the sender's marks, as a link starts
-	noteOffer          // its table covers these; the number is that of a passage
-	noteWarning        // some node is fetching these; the number names the warning
-	noteAsk            // then the asker's own marks
-	noteAnswer         // then the users, packed
+	noteSummary  = iota // the sender's marks, as a link starts
+	noteOffer           // its table covers these; the number is that of a passage
+	noteWarning         // some node is fetching these; the number names the warning
+	noteAsk             // then the asker's own marks
+	noteAnswer          // then the users, packed
+	noteFetching        // a warning from a node of this site that has asked for them
 )
 
 const (
@@ -49,9 +50,10 @@ type offer struct {
 
 // A want is a mark that the table may not cover.
 type want struct {
-	warning  uint64 // the last that named it
-	warnedAt time.Duration
-	asked    string // a peer, if any
+	warning   uint64 // the last that named it
+	warnedAt  time.Duration
+	asked     string        // a peer, if any
+	leftUntil time.Duration // to another node of the site
 }
 
 func note(kind byte, number uint64, marks []mark) []byte {
@@ -74,15 +76,15 @@ func (s *Spreader) Note(now time.Duration, peer string, r *wire.Reader) error {
 		}
 	case noteOffer:
 		s.offers = append(s.offers, offer{peer, number, marks})
-		s.warn(now, s.newWarning(), peer, slices.DeleteFunc(s.lacking(marks), func(m mark) bool { return s.wants[m] != nil }))
+		s.warn(now, noteWarning, s.newWarning(), peer, slices.DeleteFunc(s.lacking(marks), func(m mark) bool { return s.wants[m] != nil }))
 		s.endOffers(&passage{})
-	case noteWarning:
+	case noteWarning, noteFetching:
 		lacking := s.lacking(marks)
 		if held := minus(marks, lacking); len(held) > 0 {
 			s.Send(peer, note(noteOffer, 0, held))
 		}
 		if !s.warnings.has(number) {
-			s.warn(now, number, peer, lacking)
+			s.warn(now, kind, number, peer, lacking)
 		}
 	case noteAsk:
 		s.answer(peer, marks, readMarks(r))
@@ -119,10 +121,21 @@ func (s *Spreader) wanted(test func(mark, *want) bool) []mark {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.wants)), func(m mark) bool { return !test(m, s.wants[m]) })
 }
 
-func (s *Spreader) noteAll(except string, msg []byte) {
+// noteAll spares each peer the marks that it has offered. On a thin path, warnings of those would crowd out its answer.
+func (s *Spreader) noteAll(except string, kind byte, number uint64, marks []mark) {
 	for _, peer := range slices.Clone(s.peers) {
-		if peer != except && s.Peer(peer).Compares {
-			s.Send(peer, msg)
+		news := marks
+		for _, o := range s.offers {
+			if o.peer == peer {
+				news = minus(news, o.marks)
+			}
+		}
+		switch p := s.Peer(peer); {
+		case len(news) == 0 || peer == except || !p.Compares:
+		case kind == noteFetching && !p.Near:
+			s.Send(peer, note(noteWarning, number, news))
+		default:
+			s.Send(peer, note(kind, number, news))
 		}
 	}
 }
@@ -132,16 +145,19 @@ func (s *Spreader) newWarning() uint64 {
 	return s.Boot + s.lastID
 }
 
-func (s *Spreader) warn(now time.Duration, number uint64, from string, marks []mark) {
+func (s *Spreader) warn(now time.Duration, kind byte, number uint64, from string, marks []mark) {
 	if len(marks) == 0 {
 		return
 	}
 	for _, m := range marks {
 		w := cmp.Or(s.wants[m], new(want))
 		s.wants[m], w.warning, w.warnedAt = w, number, now
+		if kind == noteFetching && from != "" {
+			w.leftUntil = now + 2*warnEvery
+		}
 	}
 	s.warnings.add(number)
-	s.noteAll(from, note(noteWarning, number, marks))
+	s.noteAll(from, kind, number, marks)
 	s.publish()
 }
 
@@ -167,20 +183,21 @@ func (s *Spreader) Step(now time.Duration) {
 		}
 		if len(asking) > 0 {
 			s.Send(o.peer, appendMarks(note(noteAsk, 0, asking), s.digest.marks()))
+			s.warn(now, noteFetching, s.newWarning(), "", asking)
 		}
 	}
-	s.warn(now, s.newWarning(), "", s.wanted(func(_ mark, w *want) bool { return w.asked != "" && now-w.warnedAt >= warnEvery }))
+	s.warn(now, noteFetching, s.newWarning(), "", s.wanted(func(_ mark, w *want) bool { return w.asked != "" && now-w.warnedAt >= warnEvery }))
 	maps.DeleteFunc(s.wants, func(_ mark, w *want) bool { return now-w.warnedAt >= warningLife })
 	s.publish()
 }
 
-// worthAsking keeps the copies on a path few. A heal makes many links on it, and most never open.
+// worthAsking keeps the copies on a path few. A heal makes many links on it, and most never open. One copy serves a site.
 func (s *Spreader) worthAsking(now time.Duration, o offer, w *want) bool {
 	p := s.Peer(o.peer)
 	if w.asked != "" {
-		return p.Open && 2*p.RoundTrip < s.Peer(w.asked).RoundTrip
+		return p.Open && p.Near && !s.Peer(w.asked).Near
 	}
-	return p.Open || now-w.warnedAt >= warningLife/2
+	return p.Open && (p.Near || now >= w.leftUntil) || now-w.warnedAt >= warningLife/2
 }
 
 func (s *Spreader) answer(peer string, asked, theirs []mark) {
@@ -192,16 +209,21 @@ func (s *Spreader) answer(peer string, asked, theirs []mark) {
 		for ; len(data) > answerBytes && count > 1; data = encode() {
 			count /= 2
 		}
-		s.SendBulk(peer, append(note(noteAnswer, 0, asked[:count]), s2.EncodeBetter(nil, data)...))
+		s.SendBulk(peer, append(note(noteAnswer, 0, asked[:count]), pack(data)...))
 		unsent, asked = unsent&^bucketsOf(asked[:count]), asked[count:]
 	}
 }
 
+// Answers are rare, so no node keeps the memory of a coder. Making one fails only for bad options.
+func pack(data []byte) []byte {
+	coder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true))
+	return coder.EncodeAll(data, nil)
+}
+
 func unpack(packed []byte) (*Table, error) {
-	if size, err := s2.DecodedLen(packed); err != nil || size > 16*answerBytes {
-		return nil, wire.ErrMalformed
-	}
-	data, err := s2.Decode(nil, packed)
+	coder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(16*answerBytes))
+	defer coder.Close()
+	data, err := coder.DecodeAll(packed, nil)
 	r := wire.NewReader(data)
 	t := ReadTable(r)
 	return t, cmp.Or(err, r.Done())
@@ -211,7 +233,7 @@ func unpack(packed []byte) (*Table, error) {
 func (s *Spreader) endWants() {
 	if met := s.wanted(func(m mark, _ *want) bool { return s.covered.has(m) }); len(met) > 0 {
 		maps.DeleteFunc(s.wants, func(m mark, _ *want) bool { return s.covered.has(m) })
-		s.noteAll("", note(noteOffer, 0, met))
+		s.noteAll("", noteOffer, 0, met)
 	}
 }
 

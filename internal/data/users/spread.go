@@ -31,10 +31,10 @@ type Spreader struct {
 
 // A Peer is what a Spreader needs to know of a neighbour.
 type Peer struct {
-	Compares  bool // it knows marks
-	Fetches   bool // so do all the nodes that it would have to warn
-	Open      bool // the link is part of the view
-	RoundTrip time.Duration
+	Compares bool // it knows marks
+	Fetches  bool // so do all the nodes that it would have to warn
+	Open     bool // the link is part of the view
+	Near     bool // it is a member in this site
 }
 
 // A passage is one change on its way through this node.

@@ -65,8 +65,8 @@ func (n *Node) wireUsers() {
 	n.users.SendBulk = func(peer string, msg []byte) { n.links.Send(peer, link.Feed, msg) }
 	n.users.Peer = func(id string) users.Peer {
 		info, _ := n.links.Peer(id)
-		compares := info.Wire >= marksWire
-		return users.Peer{Compares: compares, Fetches: compares && n.Level().Mesh >= level.FetchedUsers.Level, RoundTrip: info.MinRTT,
+		compares, m := info.Wire >= marksWire, n.view.Member(id)
+		return users.Peer{Compares: compares, Fetches: compares && n.Level().Mesh >= level.FetchedUsers.Level, Near: m != nil && m.Site == n.cfg.Site,
 			Open: slices.ContainsFunc(n.view.Self.Links, func(l view.Link) bool { return l.Peer == id })}
 	}
 	if n.meta.users == nil {

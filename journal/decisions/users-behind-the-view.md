@@ -11,6 +11,8 @@
 
 A warning names hashes, and a node remembers the hashes that its table has had. So the side that is simply newer does not wait. The fetching node repeats its warning, which lapses after 2 s. An explicit cancel would need a tree, and links are often released just after a merge. 0.4.0 cannot pass a warning on, so below feature level 2 all that differs still goes ahead.
 
+An empty table sends nothing: the view's first message says so. At first it sent 4 bytes, which was enough to take four simulated tests of thin or slow links past their limits.
+
 | Heal over 1 Mbit/s | Before | After |
 |---|---|---|
 | 100 users, real processes: the last lock granted twice | 2.3 to 3.1 s | 0.1 s |

@@ -17,7 +17,7 @@ import (
 
 // The byte after wire.KindUserMarks. A number and some marks follow it.
 const (
-	noteSummary  = iota // the sender's marks, as a link starts
+	noteSummary  = iota // the sender's marks, as a link starts, if it has any
 	noteOffer           // its table covers these; the number is that of a passage
 	noteWarning         // some node is fetching these; the number names the warning
 	noteAsk             // then the asker's own marks
@@ -36,6 +36,7 @@ const (
 // fetching is the part of a Spreader that gets what was only offered.
 type fetching struct {
 	digest   digest
+	silent   []string     // the peers whose summaries may yet come
 	covered  recent[mark] // the table has all that these had
 	offers   []offer      // of which something is still wanted
 	wants    map[mark]*want
@@ -71,9 +72,7 @@ func (s *Spreader) Note(now time.Duration, peer string, r *wire.Reader) error {
 	}
 	switch kind {
 	case noteSummary:
-		if differ := minus(s.digest.marks(), marks); len(differ) > 0 {
-			s.tell([]string{peer}, 0, s.Table().within(bucketsOf(differ)), differ)
-		}
+		s.compare(peer, marks)
 	case noteOffer:
 		s.offers = append(s.offers, offer{peer, number, marks})
 		s.warn(now, noteWarning, s.newWarning(), peer, slices.DeleteFunc(s.lacking(marks), func(m mark) bool { return s.wants[m] != nil }))
@@ -99,6 +98,20 @@ func (s *Spreader) Note(now time.Duration, peer string, r *wire.Reader) error {
 		r.Fail()
 	}
 	return r.Done()
+}
+
+// Greeted must come before the view takes a message of a peer. One that has sent no summary by then has no users.
+func (s *Spreader) Greeted(peer string) {
+	if slices.Contains(s.silent, peer) {
+		s.compare(peer, nil)
+	}
+}
+
+func (s *Spreader) compare(peer string, theirs []mark) {
+	s.silent = without(s.silent, peer)
+	if differ := minus(s.digest.marks(), theirs); len(differ) > 0 {
+		s.tell([]string{peer}, 0, s.Table().within(bucketsOf(differ)), differ)
+	}
 }
 
 // tell sends some users to each peer, or offers them by their marks.

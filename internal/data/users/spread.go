@@ -66,7 +66,9 @@ func (s *Spreader) LinkUp(peer string) {
 		s.peers = append(s.peers, peer)
 	}
 	if s.Peer(peer).Compares {
-		s.Send(peer, note(noteSummary, 0, s.digest.marks()))
+		if s.silent = append(without(s.silent, peer), peer); !s.Table().Empty() {
+			s.Send(peer, note(noteSummary, 0, s.digest.marks()))
+		}
 		s.repeatWarnings(peer)
 	} else if t := s.Table(); !t.Empty() {
 		s.Send(peer, t.Append(header(0)))
@@ -75,7 +77,7 @@ func (s *Spreader) LinkUp(peer string) {
 
 // LinkDown stops waiting for a peer, and forgets that it waits.
 func (s *Spreader) LinkDown(peer string) {
-	s.peers = without(s.peers, peer)
+	s.peers, s.silent = without(s.peers, peer), without(s.silent, peer)
 	s.passing = slices.DeleteFunc(s.passing, func(p *passage) bool { return p.from == peer })
 	for _, p := range s.passing {
 		p.awaited = without(p.awaited, peer)

@@ -66,6 +66,11 @@ func (n *network) link(up bool, pairs ...string) {
 		if up {
 			n.nodes[pair[:1]].LinkUp(pair[1:])
 			n.nodes[pair[1:]].LinkUp(pair[:1])
+			for _, s := range n.streams {
+				if !s.bulk && (s.from+s.to == pair || s.to+s.from == pair) {
+					s.queue = append(s.queue, nil) // the view's hello
+				}
+			}
 		}
 	}
 }
@@ -75,7 +80,10 @@ func (n *network) run(d time.Duration) {
 		for _, s := range n.streams {
 			for s.up && len(s.queue) > 0 && !(s.bulk && n.bulkStuck) && n.random.IntN(4) > 0 {
 				msg, take := s.queue[0], n.nodes[s.to].Message
-				if s.queue = s.queue[1:]; msg[0] == wire.KindUserMarks {
+				if s.queue = s.queue[1:]; msg == nil {
+					n.nodes[s.to].Greeted(s.from)
+					continue
+				} else if msg[0] == wire.KindUserMarks {
 					take = n.nodes[s.to].Note
 				}
 				if s.bulk {

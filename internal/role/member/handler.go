@@ -89,6 +89,7 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		n.role.Stir()
 	}
 	if kind < wire.FirstKind {
+		n.users.Greeted(peer)
 		return n.mesh.Message(now, peer, msg)
 	}
 	if n.delay(peer, msg) {

@@ -17,6 +17,6 @@
 
 **Test.** `TestAWrittenOffSiteLowersNoVersion`, by link and by file, on keepers and a cache. It failed before, and replaces the expected failure.
 
-**Cost.** A new form of the floor's record, at feature level 2. One small write by each keeper when such a site returns.
+**Cost.** A new form of the floor's record, at feature level 2. One small write by each keeper when such a site returns. `BenchmarkApply` took 1,560 to 2,080 ns a write before, and 1,300 to 1,880 after, in four runs each on a shared machine.
 
 **Left.** The returning site's own nodes get the floor's time ahead of the other sites' keys. Until their merge ends, a key that is missing there can still come with a lower version. That is from reading.

@@ -50,3 +50,35 @@ func TestARepeatedRestoreOfAStockIsLockedUntilAllNodesHaveMet(t *testing.T) {
 		b.expectTake("b-1", 9, record.Applied)
 	})
 }
+
+func TestAStockThatTwoIslandsRestoreUnderOneIDCountsOnce(t *testing.T) {
+	t.Parallel()
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		b.cutOffA()
+		for _, key := range []string{"a-1b-1", "b-1a-1"} {
+			for _, node := range []string{key[:3], key[3:]} {
+				b.save(node, record.Once(nil, []byte(key), []record.Op{record.PutOp([]byte(key), 10, record.IfAbsent)})...)
+			}
+		}
+		b.doAndSettle("{do: heal}")
+		b.Run(5 * time.Second)
+		b.awaitValues("a-1b-1", "10")
+		b.awaitValues("b-1a-1", "10")
+	})
+}
+
+func TestWhatWasTakenFromAVoidedStockCannotBeTakenInTheNextSplit(t *testing.T) {
+	t.Parallel()
+	unjudged(t, threeSites, idle(), func(b bench) {
+		b.doAndSettle("{do: split, sides: [[c], [rest]]}")
+		b.save("a-1", record.SupplyOp(stockKey, record.Delivery{Site: "a", Units: 5}, record.Delivery{Site: "b", Units: 5}))
+		b.Run(time.Second) // more than the two clocks differ
+		b.save("c-1", record.PutOp(stockKey, 10, record.IfAbsent))
+		b.expectTake("c-1", 4, record.Applied)
+		b.doAndSettle("{do: heal}")
+		b.doAndSettle(splitOffB)
+		b.expectTake("b-1", 5, record.Applied)
+		b.expectTake("a-1", 2, record.NoShare)
+		b.expectTake("a-1", 1, record.Applied)
+	})
+}

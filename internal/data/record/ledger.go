@@ -22,7 +22,8 @@ type Holder struct {
 // A Share is one holder's part of a stock.
 type Share struct {
 	Holder
-	lines []line // sorted by origin
+	lines   []line // sorted by origin
+	pledged int64  // see Pledge
 }
 
 // A line is all that one origin has done to a share. Both sums only grow.
@@ -33,12 +34,27 @@ type line struct {
 
 const maxLineBytes = 8 + 2*binary.MaxVarintLen64
 
-// Left is the units that the share has. Only an operator's reclaim can take it below zero.
+// Left is the units that the share has. Only an operator's reclaim or restore can take it below zero.
 func (s Share) Left() (units int64) {
 	for _, l := range s.lines {
 		units += l.added - l.taken
 	}
 	return units
+}
+
+// Free is the units that may be taken from the share, as of the last Pledge.
+func (s Share) Free() int64 { return s.Left() - s.pledged }
+
+// Pledge keeps back units for the shares that are below zero. Every island does so in the same shares, so that together they take no more than the total.
+func (g Ledger) Pledge() {
+	var debt int64
+	for _, s := range g {
+		debt += max(-s.Left(), 0)
+	}
+	for i := range g {
+		g[i].pledged = min(max(g[i].Left(), 0), debt)
+		debt -= g[i].pledged
+	}
 }
 
 // Taken is all that an origin has ever taken from the share.
@@ -140,6 +156,6 @@ func ReadLedger(b []byte) Ledger {
 	r := wire.NewReader(b)
 	r.Byte()
 	return wire.ReadList(r, func(r *wire.Reader) Share {
-		return Share{ReadHolder(r), wire.ReadList(r, func(r *wire.Reader) line { return line{frontier.Origin(r.Fixed()), r.Int(), r.Int()} })}
+		return Share{Holder: ReadHolder(r), lines: wire.ReadList(r, func(r *wire.Reader) line { return line{frontier.Origin(r.Fixed()), r.Int(), r.Int()} })}
 	})
 }

@@ -149,7 +149,7 @@ func (s *sequencer) tellCounting(st *step) {
 	}
 	if result.Status == record.Applied && op.Kind == record.Incr {
 		s.counting.Add(&op, s.pending.get(op.Key), s.builder.Next().Seq-1)
-	} else if result.Status == record.Applied && op.Kind.MovesStock() {
+	} else if result.Status == record.Applied && op.Kind.MovesStock() && !s.countsOnceAnyway(&op) {
 		s.counting.AddMoves(op.Key, before.Ledger(), s.pending.get(op.Key).Ledger(), s.builder.Next().Seq-1)
 	}
 }

@@ -93,6 +93,11 @@ func (s *sequencer) runOnStock(st *step) record.Result {
 	return written
 }
 
+// countsOnceAnyway reports whether op is a restore's, whose repeat the join takes back.
+func (s *sequencer) countsOnceAnyway(op *record.Op) bool {
+	return op.Cond == record.IfAbsent && s.Level >= level.Foundings.Level
+}
+
 func (s *sequencer) uncountStock(st *step, state record.State) record.Result {
 	ledger, made := s.Stocks.Uncount(&st.op, state, st.want)
 	if len(made) == 0 {

@@ -79,6 +79,7 @@ func (h *Host) review(now time.Duration, a *account) (woke bool) {
 			h.supply(&ledger, &op, w.site)
 		}
 	}
+	ledger.Pledge()
 	free, granted, planned := make([]int64, len(ledger)), make([]int64, len(ledger)), make([]int64, len(ledger))
 	for i, share := range ledger {
 		free[i], granted[i] = h.usable(share, a.deals[share.Holder]), h.granted(share, a.deals[share.Holder])
@@ -160,7 +161,7 @@ func (h *Host) ask(now time.Duration, a *account, share record.Share, units int6
 		a.deals[share.Holder] = d
 	}
 	wanted := limit{h.origin, share.Taken(h.origin) + units}
-	unmet := d.grant.serial != d.asked.serial || len(a.wants) > 0 && (h.usable(share, d) < share.Left() || h.granted(share, d) < units)
+	unmet := d.grant.serial != d.asked.serial || len(a.wants) > 0 && (h.usable(share, d) < share.Free() || h.granted(share, d) < units)
 	if wanted != d.asked.limit || unmet && now-d.askedAt >= askAgain {
 		if h.serial++; wanted.units < d.asked.units {
 			d.grant.units, d.validFrom = min(d.grant.units, wanted.units), h.serial
@@ -179,7 +180,7 @@ func (h *Host) answered(share record.Share, d *deal) bool {
 
 // usable is the most of a share that the host can hope to be granted.
 func (h *Host) usable(share record.Share, d *deal) int64 {
-	units := share.Left()
+	units := share.Free()
 	switch {
 	case h.island.View().Member(share.Node) == nil:
 		return 0
@@ -206,6 +207,6 @@ func (h *Host) granted(share record.Share, d *deal) int64 {
 func (h *Host) awaitsSettlement(a *account, ledger record.Ledger) bool {
 	return slices.ContainsFunc(ledger, func(share record.Share) bool {
 		d := a.deals[share.Holder]
-		return h.answered(share, d) && h.usable(share, d) < share.Left()
+		return h.answered(share, d) && h.usable(share, d) < share.Free()
 	}) && h.island.Complete()
 }

@@ -48,6 +48,7 @@ func (h *Host) take(ledger *record.Ledger, w *Want) record.Status {
 	if ledger.Total() < w.units {
 		return record.NoStock
 	}
+	ledger.Pledge()
 	var usable int64
 	granted := make([]int64, len(*ledger))
 	for i, share := range *ledger {

@@ -17,6 +17,6 @@ A state cannot tell two connections to one node apart. So that node remembers mo
 
 **Tests.** `TestNoWriteUndoesItsSessionsNextAtANewHost` plays every ordered pair of writes. Leaving out streams, 19,361 plays failed before the fix, by a judge that still failed 35 harmless ones after it. `TestAHostThatCannotRememberAMoveGoesByTheKey` covers the two bounds.
 
-**Cost.** After a change of host or a merge, a connection with a token can get one `TRYAGAIN` if it overwrites a counter, or a key whose deadline has moved, since its last use. A pipeline that never runs dry can get those for 1.2 s. Writes with no token do no more work. One with a token adds three entries to maps, and its node keeps up to 262,144 keys.
+**Cost.** After a change of host or a merge, a connection with a token can get one `TRYAGAIN` if it overwrites a counter, or a key whose deadline has moved, since its last use. A pipeline that never runs dry can get those for 1.2 s. The host's best of three runs for a plain `SET` went from 2.01 to 1.92 µs on 2 million keys, and from 1.55 to 1.71 on 1,000. Runs varied by more than that. One with a token adds three entries to maps, and its node keeps up to 262,144 keys.
 
 **Left.** A token that is delayed together with its write looks new. And a delayed write that arrives in another island, before the merge, is timed by its arrival. It then wins, and the later write goes to the history. `IFLOST` covers both.

@@ -15,7 +15,7 @@ A `SET` below the floor can replace increments that a pinned counter has counted
 
 **What the property tests found.** In 15,000 random histories, one version fell: a claim below the pin made a counter of a text, and then went. Such a claim no longer does that, and 40,000 histories then passed. Increments that a third island had archived were hidden once their base won again, and are now listed.
 
-**Cost.** A base takes 8 bytes more while it is being worked on. Only pinned keys are larger in the store and the feed. Adopting a conflict in another island can raise a pinned key's version with no change of value.
+**Cost.** A base takes 8 bytes more while it is being worked on. The host's best of three runs on 2 million keys went from 2.03 to 1.99 µs for a `SET`, and from 2.18 to 2.07 for an `INCR`. The worst `SET` went from 2.36 to 3.62, on a shared machine. Only pinned keys are larger in the store and the feed. Adopting a conflict in another island can raise a pinned key's version with no change of value.
 
 **Left.** `TestNoWriteUndoesItsSessionsNextInAMerge` expects the first four to fail.
 - An uncertain write that makes a collection beats a later increment of the missing key, which goes to the history.

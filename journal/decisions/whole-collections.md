@@ -38,6 +38,16 @@ Waiting for the merge does not make a chore safe, since a second split can hide 
 - Fetches were first bounded by their number of rows. A tester filled a 2 Mbit/s link with them, and plain writes waited for 9 to 13 s. With 32 KiB on their way, for half of the time, the longest wait was 0.2 s.
 - A cut merge first refused pops, scripts and `WATCH` until the heal, and a fetch made that state likelier. They now go on with what the island has. Only a request that would remove the key after such a read is refused. `WATCH` keeps a version that holds just while the rows stay away.
 
+## Measured
+
+A host's microseconds for one member of a million, with no merge, in two runs side by side on a busy machine. "After" also has the other fixes of this release.
+
+| | `SET` | `HSET` | `HDEL` | `ZADD` |
+|---|---|---|---|---|
+| 0.4.0 | 4.6, 3.6 | 18.7, 11.0 | 20.1, 14.4 | 25.6, 21.0 |
+| After | 4.3, 3.9 | 19.4, 12.1 | 20.6, 17.6 | 28.8, 21.0 |
+| Allocations, before and after | 3, 3 | 17, 19 | 17, 24 | 22, 24 |
+
 ## Left
 
 - If a split cuts a merge short after a head has come, `ATOLL.GET` of that key is refused until the heal. `DEL` or `SET` of the key ends that.

@@ -12,6 +12,6 @@
 
 **Cost.** If the network has really held such a command, and its app has no token, it now replaces the app's later write. That goes to the history, from feature level 2 on.
 
-**What failed.** The first fix left the whole command out. A model-run tester of it showed that this drops honest writes with no fault (`joins/closed-write-is-dropped-after-an-earlier-write`).
+**What failed.** The first fix left the whole command out. A model-run tester of it showed that this drops honest writes with no fault (`types/closed-write-is-dropped-after-an-earlier-write`).
 
 **Left.** A rested connection's lone `SET` is still dropped if its machine has set the key during the silence, and so is one such field of an `HSET`. So `clients/closed-write-goes-before-earlier-writes` still fails in one of its four parts. Its packets are those of `sessions/delayed-write-replaces-later`, where the network has held the write, and it must not come last.

@@ -8,4 +8,4 @@
 
 **Test.** `TestACollectionWorksOnAfterASplitHasCutItsMerge`. **Cost.** None.
 
-**In `cases/`:** `rows/pop-in-a-cut-merge-stops-its-queue`.
+**In `cases/`:** `record/pop-in-a-cut-merge-stops-its-queue`.

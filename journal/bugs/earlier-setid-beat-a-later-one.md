@@ -8,6 +8,6 @@
 
 **Fix.** Every `SETID` begins a round; see [the decision](../decisions/groups-in-a-merge.md).
 
-**Test.** `TestGroupsMergeByTheOrderOfTheirCommands`, and the case `joins/earlier-setid-beats-a-later-one`.
+**Test.** `TestGroupsMergeByTheOrderOfTheirCommands`, and the case `types/earlier-setid-beats-a-later-one`.
 
 **Cost.** A read of a group that has been moved looks at up to four marks for each run.

@@ -8,4 +8,4 @@
 
 **Test.** `TestFetchesLeaveTheLinkToOtherWrites`. **Cost.** A collection with over 32 KiB of changes waits for the merge.
 
-**In `cases/`:** `rows/fetches-in-a-merge-stop-all-writes`.
+**In `cases/`:** `record/fetches-in-a-merge-stop-all-writes`.

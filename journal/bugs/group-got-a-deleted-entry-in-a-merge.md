@@ -8,4 +8,4 @@
 
 **Test.** `TestAGroupIsNotGivenAnEntryWhoseRemovalIsOnItsWay`. **Cost.** A round trip, until the list of keys has come.
 
-**In `cases/`:** `rows/group-delivers-a-deleted-entry-in-a-merge`.
+**In `cases/`:** `record/group-delivers-a-deleted-entry-in-a-merge`.

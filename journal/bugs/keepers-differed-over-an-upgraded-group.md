@@ -8,6 +8,6 @@
 
 **Fix.** The short form is only for a write that is its own base.
 
-**Test.** `TestKeepersAgreeOnAGroupFromBeforeTheUpgrade`, and the case `joins/keepers-differ-over-an-upgraded-group`.
+**Test.** `TestKeepersAgreeOnAGroupFromBeforeTheUpgrade`, and the case `types/keepers-differ-over-an-upgraded-group`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `SETID` writes the group's deliveries and consumers again. Leaving them until the floor was the other way, but a restore would then have mixed them with a backup's.
 
-**Test.** `TestGroupsMergeByTheOrderOfTheirCommands`, and the case `joins/losing-destroy-erases-pending-entries`.
+**Test.** `TestGroupsMergeByTheOrderOfTheirCommands`, and the case `types/losing-destroy-erases-pending-entries`.
 
 **Cost.** `SETID` writes up to 256 KiB of rows, or about 3,500 deliveries. **Any beyond those are still erased.** It also undoes the other side's `DELCONSUMER`.

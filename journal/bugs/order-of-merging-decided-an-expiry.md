@@ -8,6 +8,6 @@
 
 **Fix.** An early end keeps its base, since the head now names the lapsed rows. If an edit makes it end again at that deadline, that end is early too.
 
-**Test.** `TestExpiryAndFreeingKeepWhatALaterMergeNeeds`, and the case `joins/order-of-merging-decides-an-expiry`.
+**Test.** `TestExpiryAndFreeingKeepWhatALaterMergeNeeds`, and the case `types/order-of-merging-decides-an-expiry`.
 
 **Cost.** It needs feature level 2.

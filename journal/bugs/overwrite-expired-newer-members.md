@@ -8,6 +8,6 @@
 
 **Fix.** `--overwrite` first copies those members to the key's history. They stay in the value until the deadline.
 
-**Test.** `TestAnOverwriteListsTheNewerMembersWhoseLifeItShortens`, and the case `fence/overwrite-expires-newer-permanent-fields`.
+**Test.** `TestAnOverwriteListsTheNewerMembersWhoseLifeItShortens`, and the case `storage/overwrite-expires-newer-permanent-fields`.
 
 **Cost.** Such a restore first reads each timed collection's deadline, and the members of those that it will shorten. It keeps a hash of each timed member in memory.

@@ -8,4 +8,4 @@
 
 **Test.** `TestANewCollectionInAMergeHasNoTraceOfTheOneThatWasEmptied`. **Cost.** If those rows have over 1 MiB, the write gets `TRYAGAIN` until the merge has ended.
 
-**In `cases/`:** `rows/removed-member-returns-in-a-merge`.
+**In `cases/`:** `record/removed-member-returns-in-a-merge`.

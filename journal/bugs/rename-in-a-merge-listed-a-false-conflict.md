@@ -8,4 +8,4 @@
 
 **Test.** `TestANewCollectionInAMergeHasNoTraceOfTheOneThatWasEmptied`. **Cost.** A round trip, if the other side has emptied the target.
 
-**In `cases/`:** `rows/rename-in-a-merge-lists-a-false-conflict`.
+**In `cases/`:** `record/rename-in-a-merge-lists-a-false-conflict`.

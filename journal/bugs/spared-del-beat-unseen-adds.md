@@ -1,6 +1,6 @@
 # A closing client's `DEL` beat another island's adds, or was refused
 
-**Found by** a model-run tester of [the fix for a proxy's held write](proxy-brief-hold-lost-a-value.md), which caused it (`joins/closing-clients-del-beats-unseen-adds`, `joins/closing-clients-del-is-too-large`). It was never released.
+**Found by** a model-run tester of [the fix for a proxy's held write](proxy-brief-hold-lost-a-value.md), which caused it (`types/closing-clients-del-beats-unseen-adds`, `types/closing-clients-del-is-too-large`). It was never released.
 
 **How it showed.** A script's `DEL` of a set sent the other side's adds to the history. Its `DEL` of 50 fresh values of 60 kB got `ERR too much old data`.
 

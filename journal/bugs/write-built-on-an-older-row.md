@@ -8,7 +8,7 @@
 
 **Fix.** Every answer that can show an unnamed row leaves a trace: the records behind the head that it showed (`role/cache/traces.go`). Only the kinds of op that are known to use no other row are exempt. A later write to that collection needs a source with those records, unless the node has the row's own state from that head or a later one. The keepers behind a thin link share the traces of what the site has saved, from feature level 2. A write that waits for such a source holds up the rest of its lanes.
 
-**What the first fix broke.** A model-run tester of the fix found that a crew which had read its own position by name could not write it after the cut (`test/cases/rows/cut-site-cannot-write-positions-it-has-read.py`). Behind a thin link, such a read now brings the states of the rows that it names, and leaves no trace of the collection. Another found that `HEXISTS` then filled the link with values, so that read still leaves a trace.
+**What the first fix broke.** A model-run tester of the fix found that a crew which had read its own position by name could not write it after the cut (`test/cases/mesh/cut-site-cannot-write-positions-it-has-read.py`). Behind a thin link, such a read now brings the states of the rows that it names, and leaves no trace of the collection. Another found that `HEXISTS` then filled the link with values, so that read still leaves a trace.
 
 **The option that lost,** on paper. The keeper could send every row that has changed since the site's copy, which would also let the site read the collection. A store has no index of a collection's deleted rows, so it would need one, at a cost on every write of a member. It is still the way to end the refusals below.
 

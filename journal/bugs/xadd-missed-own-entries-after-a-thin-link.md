@@ -8,4 +8,4 @@
 
 **Test.** `TestOnlyAPlainXaddMayMissEntriesThatWereShown`. **Cost.** The others get `TRYAGAIN` until the link is back.
 
-**In `cases/`:** `rows/xadd-misses-own-entries-after-thin-link-fails`.
+**In `cases/`:** `mesh/xadd-misses-own-entries-after-thin-link-fails`.

@@ -49,7 +49,7 @@ type Config struct {
 
 	TLSCertFile, TLSKeyFile string // with these, both TCP ports speak only TLS
 
-	// BeforeServing, unless it is nil, runs once the folder has proved to be the node's. An error ends the start.
+	// BeforeServing, unless it is nil, runs once nothing else can fail the start. An error ends it.
 	BeforeServing func() error
 
 	ClockOffsetFile string // holds a duration that is added to the wall clock
@@ -85,10 +85,12 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		return fmt.Errorf("open the app port: %w", err)
 	}
 	defer apps.Close()
-	if cfg.BeforeServing != nil {
-		if err := cfg.BeforeServing(); err != nil {
-			return err
+	var browsers net.Listener
+	if httpAddr != nil {
+		if browsers, err = net.ListenTCP("tcp", httpAddr); err != nil {
+			return fmt.Errorf("open the HTTP port: %w", err)
 		}
+		defer browsers.Close()
 	}
 	if secure != nil {
 		apps = server.TLSListener(apps, secure)
@@ -110,13 +112,14 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	if err := l.serve(srv.Poller()); err != nil {
 		return err
 	}
+	if cfg.BeforeServing != nil {
+		if err := cfg.BeforeServing(); err != nil {
+			return err
+		}
+	}
 	node.traffic = meter.NewHistory(srv.Meter(), time.Now())
 	door := &server.Door{Server: srv}
-	if httpAddr != nil {
-		browsers, err := net.ListenTCP("tcp", httpAddr)
-		if err != nil {
-			return fmt.Errorf("open the HTTP port: %w", err)
-		}
+	if browsers != nil {
 		ports = append(ports, "http", browsers.Addr())
 		handler := web.New(web.Config{Node: node, Meter: srv.Meter(), Traffic: node.traffic, Profiles: cfg.Pprof,
 			Connect: door.Connect, Ceiling: srv.Ceiling, User: srv.User, Doubt: srv.Doubt,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -169,6 +170,28 @@ func TestWallClockFollowsItsFile(t *testing.T) {
 		}
 		if got := time.Until(wall()).Round(time.Minute); got != offset {
 			t.Errorf("offset %v, want %v", got, offset)
+		}
+	}
+}
+
+func TestAStartThatFailsRemembersNothing(t *testing.T) {
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer taken.Close()
+	for _, cfg := range []Config{{RESP: taken.Addr().String()}, {RESP: "127.0.0.1:0", HTTP: taken.Addr().String()}} {
+		folder, err := disk.OS(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer folder.Close()
+		cfg.FS, cfg.ID, cfg.Site, cfg.Secret, cfg.Listen, cfg.Log = folder, "a", "main", []byte("0123456789abcdef"), "127.0.0.1:0", slog.New(slog.DiscardHandler)
+		remembered := false
+		cfg.BeforeServing = func() error { remembered = true; return nil }
+		ctx, stop := context.WithCancel(t.Context())
+		if err := Run(ctx, cfg, stop); err == nil || remembered {
+			t.Errorf("the start ended with %v; remembered: %v", err, remembered)
 		}
 	}
 }

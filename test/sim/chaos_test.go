@@ -74,6 +74,7 @@ func sweep(t *testing.T, count uint64, more func(*storm) []func(), changes ...ch
 
 // A starved node once drew the rest of its site away from a host that they had met again.
 func TestTheSeedOfAStarvedSide(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -112,6 +113,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		first, _, _ := Chaos(seed, nil)
 		second, _, _ := Chaos(seed, nil)

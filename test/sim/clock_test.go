@@ -269,6 +269,7 @@ func TestAFounderWithAWrongClock(t *testing.T) {
 }
 
 func TestHistoryAgesOnlyByTimeThatHasPassed(t *testing.T) {
+	t.Parallel()
 	const age = 40 * time.Second
 	unjudged(t, twoPairs, keepingHistoryFor(age), func(b bench) {
 		b.cutOffB()
@@ -290,6 +291,7 @@ func TestHistoryAgesOnlyByTimeThatHasPassed(t *testing.T) {
 
 // The site's clock is behind by the time that it was off, so its new write looks old to the other.
 func TestAHorizonSparesACutOffSitesNewWrites(t *testing.T) {
+	t.Parallel()
 	const age = 20 * time.Second
 	unjudged(t, twoPairs, keepingHistoryFor(age), func(b bench) {
 		b.cutOffB()

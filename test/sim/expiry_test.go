@@ -145,6 +145,7 @@ func TestAGuessThatCrossesADeadlineKeepsTheValueInTheHistory(t *testing.T) {
 
 // The sweep is paced, so it takes seconds. Neither writes nor reads may notice.
 func TestManyKeysThatShareADeadline(t *testing.T) {
+	t.Parallel()
 	const keys = 60_000
 	unjudged(t, twoTrios, withTrioCaches(), func(b bench) {
 		host := b.Machine("a-0")
@@ -223,6 +224,7 @@ links:
 
 // The keys come faster than the sweep's own pace, and than one request of it for each round trip.
 func TestTheSweepKeepsUpWithASteadyLoad(t *testing.T) {
+	t.Parallel()
 	const perSecond, each = 25_000, 250
 	unjudged(t, farStandby, idle(), func(b bench) {
 		host, saved := b.Machine("a-0"), 0
@@ -256,6 +258,7 @@ func TestAGuessThatEndsAValueEarlyInASplitKeepsItInTheHistory(t *testing.T) {
 }
 
 func TestASlowSweepAfterAGuessMakesNoConflicts(t *testing.T) {
+	t.Parallel()
 	const keys = 70_000
 	unjudged(t, twoPairs, idle(), func(b bench) {
 		host := b.Machine("a-0")

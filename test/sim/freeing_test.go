@@ -174,6 +174,7 @@ func TestACacheShowsNoFreedKeyFromItsMemory(t *testing.T) {
 }
 
 func TestIncrementsAddUpWhereverASplitFallsInFreeing(t *testing.T) {
+	t.Parallel()
 	for wait := 4900 * time.Millisecond; wait < 6200*time.Millisecond; wait += 130 * time.Millisecond {
 		unjudged(t, pairAndThree, freeing(), func(b bench) {
 			b.set("a-0", "beds", "40")
@@ -193,6 +194,7 @@ func TestIncrementsAddUpWhereverASplitFallsInFreeing(t *testing.T) {
 }
 
 func TestTheBacklogOfAnAbsenceIsFreedAsFastAsTheLinksAllow(t *testing.T) {
+	t.Parallel()
 	const keys = 150 * record.MaxOps
 	for mbit, limit := range map[int]time.Duration{100: 25 * time.Second, 2: 100 * time.Second} {
 		unjudged(t, pairAndThree, idle(), func(b bench) {

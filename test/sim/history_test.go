@@ -29,6 +29,7 @@ func (b bench) expectForTheAge(key, value, loser string) {
 }
 
 func TestAnOldValueThatARestoreReplacesStaysForTheAge(t *testing.T) {
+	t.Parallel()
 	unjudged(t, twoPairs, keepingHistoryFor(historyAge), func(b bench) {
 		b.set("a-1", "k", "present")
 		b.Run(2 * historyAge)
@@ -39,6 +40,7 @@ func TestAnOldValueThatARestoreReplacesStaysForTheAge(t *testing.T) {
 
 // Either side's write may be the one that loses.
 func TestAForgottenSitesLosersStayForTheAge(t *testing.T) {
+	t.Parallel()
 	unjudged(t, twoPairs, keepingHistoryFor(historyAge), func(b bench) {
 		b.cutOffB()
 		b.set("a-1", "of a", "earlier")
@@ -62,6 +64,7 @@ func TestAForgottenSitesLosersStayForTheAge(t *testing.T) {
 }
 
 func TestALoserStaysForTheAgeAfterTheClockHasGoneBack(t *testing.T) {
+	t.Parallel()
 	unjudged(t, twoPairs, keepingHistoryFor(historyAge), func(b bench) {
 		b.Run(55 * time.Second) // the clock is saved once a minute
 		b.switchOff("a")
@@ -79,6 +82,7 @@ func TestALoserStaysForTheAgeAfterTheClockHasGoneBack(t *testing.T) {
 
 // Site c has the loser as its value, and replaces it.
 func TestAListedLoserOutlastsALaterMerge(t *testing.T) {
+	t.Parallel()
 	for _, keys := range []int{1, 3000} {
 		for _, fault := range []string{"none", "the host dies in the merge", "a and b start into the merge"} {
 			unjudged(t, threePairs, idle(), func(b bench) {
@@ -144,6 +148,7 @@ func TestANodeThatListsAllMembersAndNoMergeHasTheirWrites(t *testing.T) {
 
 // Only site a's nodes have a short age, and they host both the whole mesh and their own side.
 func TestAShortAgeOnSomeNodesRemovesNothing(t *testing.T) {
+	t.Parallel()
 	for _, others := range []time.Duration{0, time.Hour} {
 		unjudged(t, twoPairs, keepingHistoryFor(others), func(b bench) {
 			b.HistoryAge = historyAge

@@ -110,6 +110,7 @@ func (b bench) displaceLosers(keys int) (last string) {
 
 // A backup begins, and gives no warning, once the status has all members and no merge.
 func TestManyDisplacedLosersReachEveryKeeperInTimeAndBeforeABackup(t *testing.T) {
+	t.Parallel()
 	unjudged(t, threePairs, idle(), func(b bench) {
 		const keys = 1500
 		b.displaceLosers(keys)
@@ -125,6 +126,7 @@ func TestManyDisplacedLosersReachEveryKeeperInTimeAndBeforeABackup(t *testing.T)
 }
 
 func TestARescueOfLosersLeavesAThinLinkItsReads(t *testing.T) {
+	t.Parallel()
 	unjudged(t, strings.ReplaceAll(threePairs, "burst: 2, mbit: 30", "burst: 2, mbit: 5"), idle(), func(b bench) {
 		last := b.displaceLosers(1500)
 		b.Run(8 * time.Second)

@@ -124,6 +124,7 @@ func (b bench) passOnAfterALeap(topic record.Topic, write func()) {
 }
 
 func TestAnIDThatWasDroppedEarlyIsNeitherDeniedNorRunAgain(t *testing.T) {
+	t.Parallel()
 	o := idle()
 	o.CheckpointBytes = 1 << 30
 	unjudged(t, pairAndThree, o, func(b bench) {

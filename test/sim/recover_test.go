@@ -172,6 +172,7 @@ func (b bench) strayWithANewDisk() {
 }
 
 func TestARecoveryWritesOffNothingThatAnIslandWithNoKeeperSaved(t *testing.T) {
+	t.Parallel()
 	recovered(t, largeSites, func(b bench) {
 		b.recoverAll()
 		b.strayWithANewDisk()
@@ -190,6 +191,7 @@ func TestARecoveryWritesOffNothingThatAnIslandWithNoKeeperSaved(t *testing.T) {
 }
 
 func TestATokenOfAnIslandWithNoKeeperIsNotLost(t *testing.T) {
+	t.Parallel()
 	recovered(t, largeSites, func(b bench) {
 		b.recoverAll()
 		b.strayWithANewDisk()
@@ -200,6 +202,7 @@ func TestATokenOfAnIslandWithNoKeeperIsNotLost(t *testing.T) {
 }
 
 func TestATokenFromAfterASecondRecoveryIsNotLost(t *testing.T) {
+	t.Parallel()
 	recovered(t, largeSites, func(b bench) {
 		b.recoverAll()
 		first := b.Machine("a-0").Node.Seen().Add(frontier.Range{Origin: 7, First: 1, Last: 1})

@@ -107,6 +107,7 @@ func TestResentIncrementsCountOnceThoughTheMergeIsCut(t *testing.T) {
 
 // The split leaves each side with its own floor, and so with its own base for a missing key; see record/blank.go.
 func TestAResentIncrementOfAMissingKeyCountsOnceWhereverASplitFallsInFreeing(t *testing.T) {
+	t.Parallel()
 	for wait := 4900 * ms; wait < 6200*ms; wait += 130 * ms {
 		unjudged(t, pairAndThree, freeing(), func(b bench) {
 			b.set("a-0", "beds", "40")
@@ -129,6 +130,7 @@ func TestAResentIncrementOfAMissingKeyCountsOnceWhereverASplitFallsInFreeing(t *
 
 // The ID's notes outlive the delete, and must take nothing from the counter that comes after it.
 func TestTwinsThatWereDeletedTakeNothingFromALaterCounter(t *testing.T) {
+	t.Parallel()
 	for wait := time.Second; wait < 16*time.Second; wait += time.Second {
 		unjudged(t, pairAndThree, freeing(), func(b bench) {
 			b.cutOffA()

@@ -167,6 +167,7 @@ func TestOutgrownHubsLeaveTheDutiesToKeepers(t *testing.T) {
 }
 
 func TestANewHubThatIsStillCopyingFailsNoWriteOfACache(t *testing.T) {
+	t.Parallel()
 	unjudged(t, strings.Replace(siteOfSeven, "loss: 0.02, mbit: 200", "loss: 0, mbit: 20", 1), idle(), func(b bench) {
 		b.killAll(b.machines[0])
 		b.Run(25 * time.Second)
@@ -412,6 +413,7 @@ func TestASmallCacheThatLinksTwoSitesNeverFillsTheStore(t *testing.T) {
 }
 
 func TestASmallRelayPassesOnAWholeCopyThroughBreaks(t *testing.T) {
+	t.Parallel()
 	unjudged(t, loneRelay, withPinnedRelay(idle()), func(b bench) {
 		hq, camp := b.linkBySmallRelay()
 		b.limitStores(100*testLimit, "a-0", "a-1", "c-0", "c-1")

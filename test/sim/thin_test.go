@@ -184,6 +184,7 @@ func TestAMendedRadioIsUsedBesideAThinTunnel(t *testing.T) {
 }
 
 func TestTheHostStaysAtTheSiteThatMakesTheWrites(t *testing.T) {
+	t.Parallel()
 	const link = "  - {name: radio, between: [a, b], kind: radio, rtt: 30ms, jitter: 0s, loss: 0, mbit: 3}\n"
 	unjudged(t, twoSitesWith(2, 3, link), idle(), func(b bench) {
 		epoch := b.Machine("a-0").Node.Status().Epoch

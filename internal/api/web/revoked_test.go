@@ -62,10 +62,6 @@ func TestANodeThatWakesServesNoUserWhoWasRevokedMeanwhile(t *testing.T) {
 	admin := appAt(t, m, "base-0", "")
 	m.Fault(t, "{do: link, name: radio, rtt: 200ms}")
 	admin.expect("ACL SETUSER ana on >ana123 ~* +@all", "OK")
-	meshtest.Await(t, "the HTTP port", func() bool {
-		conn, err := net.Dial("tcp", strings.TrimPrefix(callerOf(t, m, "camp-0").base, "http://"))
-		return err == nil && conn.Close() == nil
-	})
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	apps := map[string]app{}
@@ -104,6 +100,10 @@ func TestTheWaitForTheUsersIsPartOfARequestsTime(t *testing.T) {
 	m.Fault(t, "{do: kill, node: camp}")
 	m.Fault(t, "{do: link, name: radio, rtt: 1200ms}")
 	m.Fault(t, "{do: start, node: camp}")
+	meshtest.Await(t, "the HTTP port", func() bool {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(callerOf(t, m, "camp-0").base, "http://"))
+		return err == nil && conn.Close() == nil
+	})
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for _, line := range []string{"GET /v1/keys/k", "PUT /v1/keys/k"} {

@@ -224,7 +224,7 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	b.name(b.knownAt, ours.Intersect(last.Own()))
 	// This island's holders may have fetched another's records before they reported.
 	foreign = foreign.Union(ours.Minus(b.named).Intersect(o.Others(last.Epoch)))
-	b.name(never, ours.Minus(b.named).Minus(foreign))
+	b.name(b.fetchedAfter(), ours.Minus(b.named).Minus(foreign))
 	b.name(never, foreign.Intersect(o.From(last, func(id string) bool { return !b.absent.split(now, id) })))
 	if o.Parent(last.Epoch) == nil && b.voidFrom != forever && b.doubts.ofOthers(now, &b.absent, o) {
 		b.name(never, foreign.Minus(b.named)) // an opening that this node missed may have taken over from a short break too
@@ -242,6 +242,15 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	b.doubts.follow(o, last)
 	b.SetView(now, b.absent.view, leaders)
 	b.Add(now, b.early)
+}
+
+// fetchedAfter dates the unnamed records that this island's holders bring to an opening. While sides meet, they may have
+// fetched the newest of an island that has yet to report. That must not end reads which rightly miss all its others.
+func (b *Barrier) fetchedAfter() time.Duration {
+	if (b.doubts.unlisted || b.doubts.meeting) && b.voidFrom == forever {
+		return min(b.sureAt, b.knownAt)
+	}
+	return never
 }
 
 // Add takes a proof, perhaps of an epoch that the node does not follow yet.

@@ -157,6 +157,38 @@ func TestASiteThatSleptWithItsHostTrustsNoProofAheadOfTheUsers(t *testing.T) {
 	})
 }
 
+func TestNoNodeOfASiteThatSleptAndLostPacketsTrustsItsOldUsers(t *testing.T) {
+	onSeeds(t, triangleOfSites, idle(), func(b bench) {
+		for _, pause := range []time.Duration{900 * ms, 1500 * ms} {
+			b.addUsers("hq-0", 1)
+			b.Run(10 * time.Second)
+			old, wakes, end := map[*Machine]*users.Table{}, map[*Machine]time.Duration{}, b.now+pause
+			for i := range 7 {
+				m := b.Machine(fmt.Sprint("hq-", i))
+				old[m], wakes[m] = m.Node.Users(), m.Clock()+pause
+			}
+			b.Do("{do: split, sides: [[hq], [rest]]}")
+			b.Do(fmt.Sprintf("{do: pause, node: hq, for: %v}", pause))
+			off, _ := users.Set("guest-0", []string{"off"}, nil)
+			north := b.Machine("north-0")
+			north.fromApp(appSend{}, func() {
+				if _, err := north.Node.EditUsers(north.Clock(), []users.Edit{off}, func(bool) {}); err != nil {
+					b.t.Error(err)
+				}
+			})
+			b.Run(end - b.now)
+			for b.Mend(); b.now < end+fresh.MaxAge*3/4; b.Run(ms) {
+				for m, table := range old {
+					if m.Node.Users() == table && m.Node.UsersAsOf() >= wakes[m] {
+						b.t.Fatalf("%v after a pause of %v, a node trusts its old users", b.now-end, pause)
+					}
+				}
+			}
+			b.Run(10 * time.Second)
+		}
+	})
+}
+
 func TestABriefStallLeavesACutOffNodeSureOfItsUsers(t *testing.T) {
 	onSeeds(t, triangleOfSites, idleKeepers(), func(b bench) {
 		b.Do("{do: split, sides: [[north-1], [rest]]}")

@@ -90,7 +90,7 @@ func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
 
 func (n *Node) tookProof(now time.Duration, p fresh.Proof) {
 	n.relay.Spread(now, p)
-	n.trustProof(now, p.AsOf)
+	n.trustProof(now, p)
 	n.noteReach(now, p)
 	n.noteMerge(now)
 	// Not by p, which may be of an epoch that the node does not follow yet.

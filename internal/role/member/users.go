@@ -23,34 +23,54 @@ type seeking struct {
 	over  bool          // see stepUsers
 	asOf  atomic.Int64  // see UsersAsOf
 
-	provedAt time.Duration
-	thawedAt time.Duration // the end of the last long freeze
-	members  int           // of its island before that
+	provedAt     time.Duration
+	thawedAt     time.Duration // the end of the last long freeze
+	waryUntil    time.Duration // after a freeze, a proof alone is not enough
+	silentUntil  time.Duration // news may yet come from members that the host did not hear
+	members      int           // of its island before the freeze
+	membersUntil time.Duration // it waits for them
 
 	droppedAt    time.Duration // a link, last
 	hasUsers     bool
 	firstUsersAt time.Duration // if they came in this run
 }
 
-// noteThaw follows a freeze.
+// noteThaw follows a freeze. A node that knows no user takes heed only of a long one; see awaitsSleeper.
 func (n *Node) noteThaw(frozeAt, now time.Duration) {
-	if s := &n.seeking; now-frozeAt >= users.Patience {
-		s.thawedAt, s.members = now, len(n.view.Members)
+	s, long := &n.seeking, now-frozeAt >= users.Patience
+	if long {
+		s.thawedAt = now
+	} else if !s.hasUsers {
+		return
+	}
+	s.waryUntil = now + fresh.MaxAge
+	if members := len(n.view.Members); long || members >= s.members || now >= s.membersUntil {
+		s.members, s.membersUntil = members, s.waryUntil
 	}
 }
 
-// trustProof takes a proof as word that all earlier news of users has come. After a long freeze the host may have slept too,
+// trustProof takes a proof as word that all earlier news of users has come. After a freeze the host may have slept too,
 // so the rest of the island must have answered.
-func (n *Node) trustProof(now, asOf time.Duration) {
+func (n *Node) trustProof(now time.Duration, p fresh.Proof) {
+	s := &n.seeking
+	// Most nodes have no link to another site, and go by what the host hears. A link's acks can come a round trip ahead of its news.
+	if s.hasUsers && p.Silence > 0 {
+		s.silentUntil = now + 2*n.route.radius
+	}
+	if s.provedAt = now; now >= s.waryUntil || now > s.silentUntil && n.islandAnswered(now) {
+		s.asOf.Store(max(s.asOf.Load(), int64(p.AsOf)))
+	}
+}
+
+// islandAnswered reports that no member has left since a freeze, and that the node's own links to other sites work again.
+func (n *Node) islandAnswered(now time.Duration) bool {
 	s := &n.seeking
 	unanswered := func(l view.Link) bool {
 		info, _ := n.links.Peer(l.Peer)
 		m := n.view.Member(l.Peer)
 		return m != nil && m.Site != n.cfg.Site && info.ReachedAt < s.thawedAt
 	}
-	if s.provedAt = now; s.thawedAt == 0 || now-s.thawedAt >= fresh.MaxAge || len(n.view.Members) >= s.members && !slices.ContainsFunc(n.view.Self.Links, unanswered) {
-		s.asOf.Store(max(s.asOf.Load(), int64(asOf)))
-	}
+	return (len(n.view.Members) >= s.members || now >= s.membersUntil) && !slices.ContainsFunc(n.view.Self.Links, unanswered)
 }
 
 // awaitsSleeper holds up the confirmation of a mesh's first users after a link has dropped. Its peer may have stalled, and

@@ -207,19 +207,34 @@ func (s *sequencer) endFetch(f *fetch) {
 func (s *sequencer) fetchAhead(steps []step) {
 	for i := range steps {
 		st := &steps[i]
-		most := fullFetch
-		if k := st.op.Kind; k == record.Open && i+1 < len(steps) && steps[i+1].op.Kind == record.Del {
-			most = briefFetch
-		} else if k != record.Select && k != record.Remove && k != record.Declare {
+		if k := st.op.Kind; !k.Plain() || k == record.Incr || k == record.Tidy || k == record.End || Blind(st.op) || record.IsRow(st.op.Key) {
 			continue
 		}
-		if state := s.state(st); state.HasHead() {
-			if coming, _ := s.lacked(st.op.Key, new(state.Head())); len(coming) > 0 && s.fetches.byKey[string(st.op.Key)] == nil {
+		state := s.state(st)
+		if !state.HasHead() {
+			continue
+		}
+		switch most, f := likelyFetch(steps[i:], state), s.fetches.byKey[string(st.op.Key)]; {
+		case f != nil && f.askedAt == 0: // one fetch serves all the steps on a key
+			f.most = max(f.most, most)
+		case f == nil && most > 0:
+			if coming, _ := s.lacked(st.op.Key, new(state.Head())); len(coming) > 0 {
 				s.request = steps
 				s.fetch(st.op.Key, state, most)
 			}
 		}
 	}
+}
+
+// likelyFetch is the size of the fetch that the first of some steps may wait for, or 0.
+func likelyFetch(steps []step, state record.State) int {
+	switch op := &steps[0].op; {
+	case op.Kind == record.Select, op.Kind == record.Remove, op.Kind == record.Declare:
+		return fullFetch
+	case op.Kind == record.Open && len(steps) > 1 && steps[1].op.Kind == record.Del, state.MayBeHollow() && mindsVacancy(op, state):
+		return briefFetch
+	}
+	return 0
 }
 
 // completeRow is step.complete for a row that its request could not name. No roster has one that the other side has removed.

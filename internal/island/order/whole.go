@@ -155,13 +155,18 @@ func (s *sequencer) unlessVacant(st *step, state record.State) record.State {
 	key, head := st.op.Key, state.Head()
 	edits := st.op.Kind == record.Open && st.op.Opens() == head.Type
 	switch o := s.occupancy(key, &head); {
-	case o == occupied, o == undecided && edits && state.Deadline() == 0: // which does the same either way
+	case o == occupied, o == undecided && !mindsVacancy(&st.op, state):
 	case s.isVacant(key, state, &head):
 		return s.logEmptied(st, state)
 	case edits && s.veto == record.Applied && s.draftOf(key, &head).Len() == 0 && s.wholeness(key, &head) == merging: // see mayBeNew
 		s.veto = record.Unmerged
 	}
 	return state
+}
+
+// mindsVacancy is false for an op that does the same whether or not a collection has a member left.
+func mindsVacancy(op *record.Op, state record.State) bool {
+	return op.Kind != record.Open || state.Deadline() != 0 || op.Opens() != state.Head().Type
 }
 
 // logEmptied ends the collection under a step's key.

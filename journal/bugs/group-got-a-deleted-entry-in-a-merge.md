@@ -4,7 +4,7 @@
 
 **Cause.** `XREADGROUP` goes on in a large stream, and asked only for the rows of its group.
 
-**Fix.** It also asks whether each entry has been removed. After four that have, it waits for the merge.
+**Fix.** It also asks whether each entry has been removed. It first stopped after four that have, which was [a bug](trimmed-queue-delivered-nothing-in-a-merge.md).
 
 **Test.** `TestAGroupIsNotGivenAnEntryWhoseRemovalIsOnItsWay`. **Cost.** A round trip, until the list of keys has come.
 

@@ -122,3 +122,41 @@ func TestOnlyAPlainXaddMayMissEntriesThatWereShown(t *testing.T) {
 		b.Do("{do: heal}")
 	})
 }
+
+func TestAGroupGetsNewEntriesPastATrimThatIsOnItsWay(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.runs("a-1", "XGROUP CREATE jobs g 0 MKSTREAM;"+numbered(200, "XADD jobs * old #", ";"))
+		b.inMidMerge(func() {
+			b.runs("b-1", "XTRIM jobs MAXLEN 0")
+			b.makeLarge("b-1", record.TypeStream, "jobs")
+		})
+		for range 2 {
+			id := entriesIn(b.runs("a-1", "XADD jobs * near 1").Old)[0][1]
+			if got := entriesIn(b.runs("a-1", "XREADGROUP GROUP g ann COUNT 1 STREAMS jobs >").Old); len(got) != 1 || got[0][1] != id {
+				b.t.Errorf("after XADD of %s, the group got %.40q", id, got)
+			}
+		}
+	})
+}
+
+func TestAPipelineOnHashesThatMayBeEmptyGoesOnInAMerge(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		const count = 150
+		b.Run(5 * time.Second)
+		b.runs("a-1", numbered(count, "HSET h# user ann draft 1; EXPIRE h# 900", ";"))
+		b.inMidMerge(func() { b.runs("b-1", numbered(count, "HSET h# user bob; HDEL h# draft", ";")) })
+		saved := 0
+		for i := range count {
+			ops := commandOps(fmt.Sprint("h", i), []string{"HSET seen 1", "EXPIRE 800", "DEL"}[i%3])
+			b.Machine("a-1").Write(&order.Request{Ops: ops, Session: 1, Done: func(o order.Outcome) {
+				if o.Fate == order.Saved {
+					saved++
+				}
+			}})
+		}
+		if b.Run(2 * time.Second); saved != count {
+			b.t.Errorf("%d of %d writes were saved", saved, count)
+		}
+	})
+}

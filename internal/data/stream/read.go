@@ -115,20 +115,41 @@ func parseRead(a *arguments) Command {
 	return func(s *stream) { s.giveSome(s.following(cursor), r.count, 0) }
 }
 
-// After maxPassed entries that the other side has removed, a reader waits for the merge. Each may take a round trip.
-const maxPassed = 4
+const (
+	// After maxPassed entries that the other side has removed, a reader must wait for the merge. Each read passes them anew.
+	maxPassed = 4096
+	// maxAskedAhead bounds the extra questions of one round trip, whose answers share links with live writes.
+	maxAskedAhead = 64
+)
 
-// giveSome replies with the first few of some entries, each under some ID, unless there are none. It gives their own IDs.
-func (s *stream) giveSome(entries iter.Seq2[ID, ID], count, costOfEach int) (given []ID) {
-	s.listOf(func() int {
-		passed := 0
+// unremoved leaves out the entries whose removal a merge is bringing. If it cannot get past them, the command needs the merge.
+func (s *stream) unremoved(entries iter.Seq2[ID, ID]) iter.Seq2[ID, ID] {
+	return func(yield func(own, as ID) bool) {
+		passed, askedAhead, found := 0, 0, false
 		for id, as := range entries {
-			if s.Behind && s.Removed(id.name()) {
+			if removed, waits := s.Removed(id.name()); removed {
 				if passed++; passed == maxPassed {
 					break
 				}
-				continue
+			} else if waits && askedAhead < min(4*passed, maxAskedAhead) { // it has probably gone with those before it
+				askedAhead++
+			} else if found = true; !yield(id, as) {
+				return
 			}
+		}
+		if passed == maxPassed && !found || passed > 0 && s.Work < 0 {
+			s.lacks(NeededRows)
+		}
+	}
+}
+
+// giveSome replies with the first few of some entries, each under some ID, unless there are none. It gives their own IDs.
+func (s *stream) giveSome(entries iter.Seq2[ID, ID], count, costOfEach int) (given []ID) {
+	if s.Behind {
+		entries = s.unremoved(entries)
+	}
+	s.listOf(func() int {
+		for id, as := range entries {
 			fields, _ := s.get(id.name())
 			if !s.hasRoom(len(given), fields) {
 				break

@@ -81,11 +81,14 @@ type Rows struct {
 	Put        func(name string, value []byte) // with nil, it deletes. The Index and Value then show that
 	Everywhere func(name string) bool          // for Tend: every copy has that row, and all that its writer had
 	Removable  int                             // if not 0, a removal that may stop short does so after so many rows
-	Removed    func(name string) bool          // if it is Behind: a merge is bringing the removal of that entry
 	Hidden     func(name string) bool          // for Tend: that row has gone with an earlier stream, and may yet be restored
 	Log        uint64                          // names the host's
 	Seed       uint64                          // differs for each command in the mesh
 	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups
+
+	// Removed reports, if it is Behind, whether a merge is bringing the removal of an entry.
+	// If the host waits for that answer or an earlier one, the command will run again.
+	Removed func(name string) (removed, waits bool)
 
 	// These are nil below feature level 2.
 	PutAs func(name string, value []byte, how record.Merging)

@@ -103,11 +103,11 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
 	rows.Behind, rows.Removable, rows.Earlier = w == merging, s.removable(key), s.streamGave
 	if rows.Behind {
-		rows.Removed = func(name string) bool {
+		rows.Removed = func(name string) (removed, waits bool) {
 			row := &step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeStream, key, name)}}
 			s.completeRow(row, &head)
 			_, exists := head.Shown(record.TypeStream, s.state(row)).Value(nil)
-			return !exists
+			return !exists, s.veto == unfetched
 		}
 	}
 	put := func(name string, value []byte, how record.Merging) {

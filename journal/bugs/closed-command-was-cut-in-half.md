@@ -10,7 +10,7 @@
 
 **Tests.** `TestARestedClientsCommandIsNotCutToFitBeforeAnEarlierWrite`, `TestWhatIsLeftOfACommandThatARivalHasOvertaken` and `TestADepartedClientsTransferIsNotCutInHalf`. Two older tests sent the rival first and demanded the cut, which is this bug. They now send the command first, and expect what they did.
 
-**Cost.** If the network has really held such a command, and its app has no token, it now replaces the app's later write. That goes to the history, from feature level 2 on.
+**Cost.** If the network has really held such a command, and its app has no token, it now replaces the app's later write. That goes to the history. Where it would not, the command is [left out](closed-command-erased-the-next-write.md).
 
 **What failed.** The first fix left the whole command out. A model-run tester of it showed that this drops honest writes with no fault (`types/closed-write-is-dropped-after-an-earlier-write`).
 

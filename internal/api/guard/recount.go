@@ -134,6 +134,13 @@ func (r *Rivals) Hides(w Writer, op *record.Op, since time.Duration) bool {
 	return writes.replaced(w, since) && time.Duration(r.unsavedAt.Load()) <= since
 }
 
+// Overwrote says which came last, if another connection has sent a plain SET or DEL of op's key since some time.
+func (r *Rivals) Overwrote(w Writer, op *record.Op, since time.Duration) (bySet, byDel bool) {
+	writes, _ := r.find(w.keyOf(op))
+	replaced, setLast := writes.replaced(w, max(0, since)), writes[set].at > writes[deleted].at
+	return replaced && setLast, replaced && !setLast
+}
+
 // Spares reports whether op leaves its key the same in either order.
 func (a Ahead) Spares(op *record.Op) bool {
 	return a == Ahead{} || op.Kind.Adds() || op.Kind == record.Expire && !a.Timed || op.Kind == record.Del && !a.Counted

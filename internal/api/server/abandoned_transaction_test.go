@@ -36,9 +36,13 @@ func (f *fake) leaves(t *testing.T, commands ...string) (serve func()) {
 
 // handedOver gives the ops that are left of a departed client's command, if its rival is in flight and then meets this fate.
 // The rival has got ahead of it, or else has come during the silence before it.
-func handedOver(t *testing.T, command, rival string, fate order.Fate, gotAhead bool) (ops []record.Op) {
+func handedOver(t *testing.T, command, rival string, fate order.Fate, gotAhead bool) []record.Op {
 	f := start(t, Config{})
 	f.upgraded.Store(true)
+	return f.handedOver(t, command, rival, fate, gotAhead)
+}
+
+func (f *fake) handedOver(t *testing.T, command, rival string, fate order.Fate, gotAhead bool) (ops []record.Op) {
 	f.stall()
 	app := f.dial()
 	var serve func()
@@ -121,7 +125,7 @@ func TestADepartedClientsTransactionGoesBeforeItsRival(t *testing.T) {
 
 // The rival may have been answered before the command was sent, so all of the command runs, and keeps what it replaces.
 func TestARestedClientsCommandIsNotCutToFitBeforeAnEarlierWrite(t *testing.T) {
-	for command, rival := range map[string]string{"MSET a 1 b 2": "SET b 0", "RENAME a b": "SET b 0", "SET b 100": "INCR b", "ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5": "DEL a"} {
+	for command, rival := range map[string]string{"MSET a 1 b 2": "SET b 0", "RENAME a b": "SET b 0", "SET b 100": "INCR b", "ATOLL.EXEC 3 SET a 1 3 SET b 2 3 EXPIRE b 9": "SET b 0"} {
 		whole, _ := OpsOf(bytes.Fields([]byte(command))...)
 		if ops := handedOver(t, command, rival, order.Saved, false); len(ops) != len(whole) || ops[0].Spared.Since == 0 {
 			t.Errorf("%s, after %s, has become %d ops", command, rival, len(ops))
@@ -129,6 +133,27 @@ func TestARestedClientsCommandIsNotCutToFitBeforeAnEarlierWrite(t *testing.T) {
 	}
 	if ops := handedOver(t, "SADD s a b", "SADD s a", order.Saved, false); len(ops) != 2 {
 		t.Errorf("an add of an old member and a new one has become %d ops", len(ops))
+	}
+}
+
+// The rival may also be the app's next write, which must not be undone without a trace.
+func TestARestedClientsCommandComesLastOnlyIfItsRivalIsKept(t *testing.T) {
+	for _, c := range []struct {
+		command, rival string
+		upgraded       bool
+		want           int
+	}{
+		{"ATOLL.EXEC 3 SET a 1 3 EXPIRE b 1", "SET b later", true, 0},
+		{"MSET a 1 b 2", "DEL b", true, 0},
+		{"ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5", "DEL a", true, 0},
+		{"MSET a 1 b 2", "SET b later", false, 0},
+		{"SET n 100", "INCRBY n 7", false, 2},
+	} {
+		f := start(t, Config{})
+		f.upgraded.Store(c.upgraded)
+		if ops := f.handedOver(t, c.command, c.rival, order.Saved, false); len(ops) != c.want {
+			t.Errorf("%+v: %d ops", c, len(ops))
+		}
 	}
 }
 

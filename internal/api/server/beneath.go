@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"atoll/internal/api/guard"
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -50,11 +51,13 @@ func (c *conn) putInOrder(f *flight) bool {
 }
 
 // beneathRivals gives the ops that leave a command's keys as if it had come first. If what it would have read is gone, it comes last, as in Redis.
-// So it does if only a part would be left and that order may be impossible, since the part might fit no order at all; see spared.
+// So it does if only a part would be left and that order may be impossible, since the part might fit no order at all.
+// But if that could erase a rival, it is left out whole.
 func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 	rivals, since := &c.server.rivals, f.sent.quietSince
 	moved := make([]int, 0, len(ops)+1) // where in kept each op's part starts
-	var reordered, unsure bool
+	var reordered, unsure, cut bool     // cut says that an op is left out for a rival that may not hide it
+	erases := c.server.backend.Level().Mesh < level.Sparing.Level
 	sentAfter := since                                                       // a rival from before this may have been answered before the command was sent
 	onMembers := ops[0].Kind == record.Open && int(ops[0].Delta) == len(ops) // of one collection, which merge one by one in any case
 	if f.sent.silence() >= briefBurst && !onMembers {
@@ -74,6 +77,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 			kept = append(kept, op)
 			continue
 		}
+		erases = erases || c.erasesRival(f, ops, &op)
 		switch hides := f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, sentAfter); {
 		case hides && op.Kind == record.Open:
 			hidden, kept, reordered = op.Key, append(kept, op), true
@@ -84,7 +88,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		case hides:
 			reordered = true
 		case rivals.Hides(f.sent.Writer, &op, since):
-			if unsure = true; op.Kind == record.Open {
+			if cut = true; op.Kind == record.Open {
 				hidden, kept = op.Key, append(kept, op)
 			}
 		case op.Kind == record.Open, op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather, op.Kind.ForStream(): // a RENAME without it would lose the value
@@ -94,15 +98,15 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		default:
 			later, _ := rivals.Recount(f.sent.Writer, &op, sentAfter)
 			beneath := ahead.Beneath(nil, op)
-			unsure = unsure || certainty != guard.Sure || later != ahead || beneath == nil
+			unsure, cut = unsure || later != ahead, cut || certainty != guard.Sure || beneath == nil
 			if reordered = true; certainty == guard.Sure {
 				kept = append(kept, beneath...)
 			}
 		}
 	}
-	if unsure && slices.ContainsFunc(kept, func(op record.Op) bool { return op.Kind.ChangesValue() && op.Kind != record.Open }) {
+	if (unsure || cut) && !erases && slices.ContainsFunc(kept, func(op record.Op) bool { return op.Kind.ChangesValue() && op.Kind != record.Open }) {
 		return ops
-	} else if unsure {
+	} else if cut {
 		return nil
 	}
 	f.reordered = f.reordered || reordered
@@ -119,4 +123,13 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		kept[0].Delta, kept[0].Cond = int64(len(kept)-1), record.Derived
 	}
 	return kept
+}
+
+// erasesRival reports whether a command's op, if it came last, could undo a SET or DEL and leave no conflict.
+// Only a value that is replaced leaves one; see spared.
+func (c *conn) erasesRival(f *flight, ops []record.Op, op *record.Op) bool {
+	set, deleted := c.server.rivals.Overwrote(f.sent.Writer, op, f.sent.quietSince)
+	return deleted && op.Kind != record.Del || set && !slices.ContainsFunc(ops, func(own record.Op) bool {
+		return (own.Kind == record.Set || own.Kind == record.Del || own.Kind == record.Copy || own.Kind == record.SetScore) && bytes.Equal(own.Key, op.Key)
+	})
 }

@@ -19,15 +19,18 @@ var (
 	inPairs    = strings.Fields("mset msetnx atoll.replace atoll.fill")
 )
 
-// Keys gives at least the keys that a write may change, and those of them to which it may do more than add a number.
-func Keys(command [][]byte) (keys, overwritten [][]byte) {
+// Keys gives at least the keys that a write may change, those whose deadline it changes,
+// and those to which it may do more than that or add a number.
+func Keys(command [][]byte) (keys, retimed, overwritten [][]byte) {
 	if len(command) < 2 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	keys = command[1:]
 	switch name := string(bytes.ToLower(command[0])); {
 	case slices.Contains(increments, name):
-		return keys[:1], nil
+		return keys[:1], nil, nil
+	case renews(name, keys[1:]):
+		return keys[:1], keys[:1], nil
 	case slices.Contains(onlyFirst, name):
 		keys = keys[:1]
 	case slices.Contains(inPairs, name):
@@ -44,19 +47,31 @@ func Keys(command [][]byte) (keys, overwritten [][]byte) {
 	case name == "atoll.exec":
 		return ofTransaction(keys)
 	}
-	return keys, keys
+	return keys, nil, keys
 }
 
-func ofTransaction(args [][]byte) (keys, overwritten [][]byte) {
+// renews reports whether a command, with these words after its key, only gives a deadline that cannot have passed.
+func renews(name string, args [][]byte) bool {
+	if name == "getex" && len(args) > 0 {
+		name, args = string(bytes.ToLower(args[0])), args[1:]
+	}
+	if len(args) > 0 && slices.Contains([]string{"expire", "pexpire", "ex", "px"}, name) {
+		n, err := strconv.ParseInt(string(args[0]), 10, 64)
+		return err == nil && n > 0
+	}
+	return name == "persist"
+}
+
+func ofTransaction(args [][]byte) (keys, retimed, overwritten [][]byte) {
 	for rest := args; len(rest) > 0; {
 		command, after, ok := counted(rest)
 		if !ok {
-			return args, args
+			return args, nil, args
 		}
-		some, replaced := Keys(command)
-		keys, overwritten, rest = append(keys, some...), append(overwritten, replaced...), after
+		some, renewed, replaced := Keys(command)
+		keys, retimed, overwritten, rest = append(keys, some...), append(retimed, renewed...), append(overwritten, replaced...), after
 	}
-	return keys, overwritten
+	return keys, retimed, overwritten
 }
 
 // counted reads a number, and so many words after it.

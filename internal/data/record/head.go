@@ -49,7 +49,7 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 		}
 		undone := first.base.kind == TypeStream && other.Stamp < min(e.deletedAt, first.base.pinned().rank) // by a DEL that followed a doubt
 		clashed = clashed || other.base.kind != first.base.kind
-		if clashed || first.base.kind == TypeHash && (e.deleted.Has(other.base.dot) || other.base.rank() < e.deletedAt || e.deletedSince(&own)) || undone || Due(deadline, e.endedAt) {
+		if clashed || first.base.kind == TypeHash && (s.deletedHash(&e, &first.base, &other.base) || other.base.rank() < e.deletedAt || e.deletedSince(&own)) || undone || Due(deadline, e.endedAt) {
 			if beaten = append(beaten, other.base.id()); !Due(deadline, e.endedAt) {
 				e.lapsed = e.lapsed.Union(e.keptBy(&own))
 			}
@@ -268,8 +268,7 @@ func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, h
 	} else {
 		*head = Sibling{Write: w, base: winner.base, life: winner.life.after(wrote)}
 		if head.base.value, head.base.empty = e.encode(), empty; doubted {
-			head.Stamp = max(head.Stamp, op.Floor)
-			head.base.raisePin(op.Floor, 0)
+			head.pinEdit(op.Floor, winner)
 		}
 	}
 	head.ties = s.tiesAfter(&by, w.Dot, winner)

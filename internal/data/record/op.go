@@ -130,6 +130,7 @@ type Op struct {
 	Merging    Merging            // for a row of a stream. It does not travel: the host chooses it
 	Claiming   *Claiming          // like Author, for Incr
 	Floor      int64              // above its session's write in doubt; see floor.go. It does not travel: the host takes it from the Turn
+	ValueFloor int64              // for Expire: the same, but only for a write that may have replaced the value
 	Absent     frontier.Frontier  // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
 	RestsOn    *frontier.Frontier // ties of the other keys that it may be made from, or nil. Likewise
 	Under      *Floor             // for Incr; the mesh's. It does not travel

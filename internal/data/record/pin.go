@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -17,7 +18,7 @@ type pin struct {
 	rank  int64 // the base beats those that are stamped below this
 	timed int64 // its deadline holds for the siblings that are stamped below this
 
-	// A row's increments with a floor from counted on began with the write first, which replaced the write before.
+	// A row's increments with a floor from counted on, or a hash's edits, began with the write first, which replaced the write before.
 	counted       int64
 	before, first frontier.Dot
 }
@@ -46,12 +47,13 @@ func (op *Op) pinFloor() int64 {
 }
 
 // pinDeadline follows an Expire. A head needs no rank for that: a delete that it outranked would still take its members.
-func (s *Sibling) pinDeadline(floor int64) {
+// A string needs one only against a new value, and would otherwise just undo other apps' writes.
+func (s *Sibling) pinDeadline(floor, valueFloor int64) {
 	if floor <= max(s.base.stamp, 0) {
 		return
 	}
-	if s.Stamp = max(s.Stamp, floor); s.base.kind == TypeString {
-		s.base.raisePin(floor, 0)
+	if s.Stamp = max(s.Stamp, floor); s.base.kind == TypeString && valueFloor > s.base.stamp {
+		s.base.raisePin(min(floor, valueFloor), 0)
 	}
 	s.base.raisePin(0, floor)
 }
@@ -64,10 +66,11 @@ func sharePins(siblings []Sibling) {
 		if p := siblings[i].base.pinned(); p.timed > latest.timed {
 			latest, timed = *p, &siblings[i]
 		}
+		siblings[i].prolong(siblings)
 	}
 	for i := range siblings {
 		s := &siblings[i]
-		if timed != nil && s.Stamp < latest.timed && s.base.kind == timed.base.kind && !s.life.did(ended) {
+		if timed != nil && s.Stamp < latest.timed && timed.base.mergesWith(&s.base) && !s.life.did(ended) {
 			s.life = timed.life
 		}
 		for j := 0; s.base.pin != nil && j < len(siblings); j++ {
@@ -76,6 +79,42 @@ func sharePins(siblings []Sibling) {
 			}
 		}
 	}
+}
+
+// mergesWith reports whether writes on the two bases can make one value.
+func (a *base) mergesWith(b *base) bool {
+	return a.kind == b.kind && (a.kind != TypeString || a.compare(b) == 0)
+}
+
+// prolong gives the deadline of a pinned head to the siblings from below its rank, if theirs is sooner.
+// The write in doubt may have set that, and must not end the members that followed it.
+func (s *Sibling) prolong(siblings []Sibling) {
+	if s.base.pin == nil || s.base.kind == TypeString {
+		return
+	}
+	own := cmp.Or(s.life.longest().deadline, math.MaxInt64)
+	for i := range siblings {
+		if other := &siblings[i]; other.Stamp < s.base.pin.rank && other.base.compare(&s.base) == 0 && Due(other.life.longest().deadline, own-1) {
+			other.life = s.life
+		}
+	}
+}
+
+// deletedHash reports whether the deletes in e beat a head of s that ranks below first. A hash that has been made again
+// does not say when it was deleted. That may have been the write in doubt, so it beats no pinned edit that it has not seen.
+func (s State) deletedHash(e *extent, first, other *base) bool {
+	return e.deleted.Has(other.dot) && (e.deleted.Has(first.dot) || !slices.ContainsFunc(s.siblings, func(a Sibling) bool {
+		return a.base.pinned().counted != 0 && a.base.id() == other.id() && !e.deleted.Has(a.base.pin.first)
+	}))
+}
+
+// pinEdit follows the write s of a head, which has replaced before.
+func (s *Sibling) pinEdit(floor int64, before *Sibling) {
+	p := pin{rank: floor, timed: s.base.pinned().timed}
+	if s.base.kind == TypeHash {
+		p.counted, p.before, p.first = floor, before.Dot, s.Dot
+	}
+	s.Stamp, s.base.pin = max(s.Stamp, floor), &p
 }
 
 // cameBackWithout reports whether a pin has made the base of s win again, after a had lost with increments that s lacks.

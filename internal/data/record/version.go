@@ -17,7 +17,7 @@ func (s State) Version() string {
 	switch winner := s.winner(); {
 	case winner.base.kind != TypeString:
 		return s.headVersion()
-	case winner.base.pinned().rank != 0: // a SET that it outranks may replace increments that it has counted
+	case winner.base.pin != nil: // it may overrule timers, and a SET that it outranks may replace increments that it has counted
 		return winner.versionAt(s.Past().Len())
 	default:
 		return winner.version()

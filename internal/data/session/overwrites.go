@@ -30,10 +30,50 @@ func (o Overwrites) join(more ...KeyFloor) Overwrites {
 // Overwrote follows Doubt or Lost, if the writes may have replaced what some keys held.
 func (t Token) Overwrote(keys ...[]byte) Token {
 	for _, key := range keys {
-		t = t.overwrote(key, key)
+		if t = t.overwrote(key, key); t.ValueFloor(key) < t.floorOf(key) {
+			t = t.Created(key)
+		}
 	}
 	return t
 }
+
+// Created raises only ValueFloor.
+func (t Token) Created(key []byte) Token { return t.overwrote(valueOf(key), key) }
+
+// Retimed is Overwrote for writes that only change a deadline, and so leave ValueFloor as it is.
+func (t Token) Retimed(keys ...[]byte) Token {
+	for _, key := range keys {
+		t.Overwrites = t.Overwrites.join(Overwrites(nil).WithValue(key, t.ValueFloor(key))...)
+		t = t.overwrote(deadlineOf(key), key).overwrote(key, key)
+	}
+	return t
+}
+
+// ValueFloor is above the last write in doubt that may have replaced a key's value.
+func (t Token) ValueFloor(key []byte) int64 {
+	floor := t.Overwrites.Of(key)
+	if floor != 0 && floor <= t.Overwrites.Of(deadlineOf(key)) {
+		floor = 0
+	}
+	return max(floor, t.Overwrites.OfValue(key))
+}
+
+// WithValue raises the floor that OfValue gives. A turn carries Token.ValueFloor in this way.
+func (o Overwrites) WithValue(key []byte, floor int64) Overwrites {
+	if floor <= 0 {
+		return o
+	}
+	return o.With(valueOf(key), floor)
+}
+
+// OfValue is 0 for a key with no such floor.
+func (o Overwrites) OfValue(key []byte) int64 {
+	return Floors(o).by(func(key []byte) uint32 { return longHashOf(valueOf(key)) }, key)
+}
+
+func valueOf(key []byte) []byte { return append([]byte("ÿvalue "), key...) }
+
+func deadlineOf(key []byte) []byte { return append([]byte("ÿdeadline "), key...) }
 
 // Changed is Overwrote for writes that only count, or change members. Others of that sort need not outrank them.
 func (t Token) Changed(keys ...[]byte) Token {

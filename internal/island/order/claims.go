@@ -39,6 +39,9 @@ func (s *sequencer) claim(st *step) {
 // doubt gives an op the floor above its session's write in doubt.
 func (s *sequencer) doubt(op *record.Op) {
 	op.Floor, op.Pins = s.turns.overwriteOf(op.Key), s.Level >= level.Doubts.Level
+	if op.Floor != 0 && op.Kind == record.Expire {
+		op.ValueFloor = s.turns.turn.Overwrites.OfValue(op.Key)
+	}
 }
 
 // author is that of the session's writes through a node.

@@ -22,6 +22,7 @@ const failuresKept = 1000
 type Floors struct {
 	Own    record.Writer // this node
 	byKey  keyStamps
+	values keyStamps // only the writes that may have replaced one
 	moves  ownMoves
 	failed recent[Lane, time.Duration] // the keys of this node's own writes that were not saved, and when each was first tried
 }
@@ -40,6 +41,10 @@ func (f *Floors) Note(cameAt, now time.Duration, s Session, ops []record.Op, o O
 		for op := range changing(ops) {
 			f.byKey.bound(floorsKept)
 			f.byKey.raise(uint64(s.Writer), op.Key, record.StampsOf(op.Kind, turn.Next(op.Key)))
+			if mayCreate(op) || !op.Kind.Counts() && !onlyRetimes(op, turn) {
+				f.values.bound(floorsKept)
+				f.values.raise(uint64(s.Writer), op.Key, record.Stamps{Set: turn.Next(op.Key)})
+			}
 		}
 	}
 }
@@ -75,6 +80,9 @@ func (f *Floors) Lift(cameAt time.Duration, s Session, ops []record.Op) bool {
 		}
 		turn.RaiseKey(op.Key, floor)
 		turn.Overwrites = turn.Overwrites.With(op.Key, doubts.Against(op.Kind))
+		if mayRetime(op) {
+			turn.Overwrites = turn.Overwrites.WithValue(op.Key, f.values.of(uint64(s.Writer), op.Key).Set)
+		}
 	}
 	return true
 }
@@ -88,6 +96,17 @@ func changing(ops []record.Op) iter.Seq[*record.Op] {
 			}
 		}
 	}
+}
+
+// mayCreate reports whether op can make a collection of a missing key.
+func mayCreate(op *record.Op) bool { return op.Kind == record.Open || op.Kind.ForStream() }
+
+func mayRetime(op *record.Op) bool { return op.Kind == record.Expire || op.Kind == record.Declare }
+
+// onlyRetimes is false for a deadline that may have passed when op runs, since that deletes the key.
+func onlyRetimes(op *record.Op, turn *session.Turn) bool {
+	rule := op.Timing.Rule()
+	return op.Kind == record.Expire && (rule <= record.KeepDeadline || rule == record.After && op.Delta > 0 || op.Delta > turn.Until())
 }
 
 // undoneBy is the latest of some writes whose order with one of this kind matters. Only sums have none.
@@ -111,6 +130,9 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 			floor = token.Overwrites.Any(op.Key)
 		}
 		turn.Overwrites, turn.Left = turn.Overwrites.With(op.Key, floor), token.Left
+		if mayRetime(op) {
+			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.ValueFloor(op.Key))
+		}
 	}
 	return turn
 }
@@ -122,7 +144,11 @@ func Doubted(token session.Token, turn session.Turn, ops []record.Op) session.To
 	}
 	for op := range changing(ops) {
 		if token = token.Doubt(turn, op.Key); op.Kind.Counts() {
-			token = token.Changed(op.Key)
+			if token = token.Changed(op.Key); mayCreate(op) {
+				token = token.Created(op.Key)
+			}
+		} else if onlyRetimes(op, &turn) {
+			token = token.Retimed(op.Key)
 		} else {
 			token = token.Overwrote(op.Key)
 		}

@@ -72,8 +72,8 @@ func byClient(command string, first, second []record.Op) record.Writer {
 	token := session.Token{ID: 1}
 	first[0].Turn = timed(token.Turn(), secondAt+100)
 	first[0].Turn.Ceiling = firstAt + first[0].Turn.Span()
-	keys, overwritten := written.Keys(bytes.Fields([]byte(command)))
-	token = token.Lost(token.IfLost(first[0].Turn.Ceiling), keys...).Overwrote(overwritten...).Changed(keys...)
+	keys, retimed, overwritten := written.Keys(bytes.Fields([]byte(command)))
+	token = token.Lost(token.IfLost(first[0].Turn.Ceiling), keys...).Retimed(retimed...).Overwrote(overwritten...).Changed(keys...)
 	second[0].Turn = timed(order.TurnOf(moved(token), second), secondAt)
 	return otherNode
 }
@@ -319,6 +319,10 @@ func TestAWriteAfterADoubtMergesWithOthersAsUsual(t *testing.T) {
 		{"HSET k a 1", never, "HSET k b 2", "DEL k", "map[]"},
 		{"SADD k a", never, "SADD k a", "EXPIRE k 500", `map[k ends:151 k set "a":"" 1]`},
 		{"HSET k a 40 b 7", "DEL k", "HINCRBY k a 5", never, `map[k hash "a":"5" 1]`},
+		{"HSET k a 1", "DEL k", "HSET k b 2", "HSET k c 3", `map[k hash "b":"2" 1 k hash "c":"3" 1]`},
+		{"HSET k a 1", "PEXPIRE k 1", "HSET k b 2", "PERSIST k", `map[k hash "a":"1" 1 k hash "b":"2" 1]`}, // which finds it ended
+		{"SADD k a; EXPIRE k 600", "EXPIRE k 30", "SADD k a", never, `map[k ends:160 k set "a":"" 1]`},
+		{"SADD k a; EXPIRE k 600", "EXPIRE k 900", "SADD k a", never, `map[k ends:191 k set "a":"" 1]`},
 		{"HSET k a 40", never, "HINCRBY k a 5", "HINCRBY k a 1", `map[k hash "a":"46" 1]`},
 	} {
 		p := newPairs(t, c.start)
@@ -329,6 +333,25 @@ func TestAWriteAfterADoubtMergesWithOthersAsUsual(t *testing.T) {
 		})
 		if maps.DeleteFunc(got, func(_, value string) bool { return value == "" }); fmt.Sprint(got) != c.want {
 			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+// The other app writes before the floor. But the write in doubt made no new value, so there is none to outrank.
+func TestARenewalAfterADoubtUndoesNoOtherAppsWrite(t *testing.T) {
+	p := newPairs(t, "SET k 40 EX 600")
+	for how, doubt := range withFloors {
+		for _, first := range []string{"EXPIRE k 900", "PERSIST k", "GETEX k EX 900", "INCR k", "ATOLL.EXEC 2 INCR k 3 EXPIRE k 900"} {
+			for other, want := range map[string]string{"DEL k": "", "SET k 0": "0"} {
+				got := p.play(first, "EXPIRE k 900", doubt, func(p *pairs, saver order.Site, first []record.Op) order.Site {
+					near := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first)
+					near.Run(secondAt+300, 3, opsOf(t, other))
+					return p.merge(saver, near)
+				})
+				if got["k"] != want || got["k ends"] != "" {
+					t.Errorf("%s with the doubt of a %s, beside %s: got %v", first, how, other, got)
+				}
+			}
 		}
 	}
 }

@@ -61,11 +61,12 @@ func TestEveryWriteHasASample(t *testing.T) {
 
 func TestAClientKnowsTheKeysOfEveryWrite(t *testing.T) {
 	for _, sample := range slices.Concat(samples, stockSamples) {
-		keys, overwritten := written.Keys(bytes.Fields([]byte(sample)))
+		keys, retimed, overwritten := written.Keys(bytes.Fields([]byte(sample)))
 		for _, op := range opsOf(t, strings.Replace(sample, "ENTRY", "1-1", 1)) {
 			own := func(key []byte) bool { return bytes.Equal(key, record.Owner(op.Key)) }
 			adds := op.Kind.Adds() || op.Kind.MovesStock()
-			if op.Kind.ChangesValue() && (!slices.ContainsFunc(keys, own) || !adds && !slices.ContainsFunc(overwritten, own)) {
+			renews := op.Kind == record.Expire && slices.ContainsFunc(retimed, own)
+			if op.Kind.ChangesValue() && (!slices.ContainsFunc(keys, own) || !adds && !renews && !slices.ContainsFunc(overwritten, own)) {
 				t.Errorf("%s writes %q, but the client doubts %q and takes %q for overwritten", sample, op.Key, keys, overwritten)
 			}
 		}

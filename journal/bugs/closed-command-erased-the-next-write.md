@@ -8,6 +8,6 @@
 
 **Fix.** Such a command comes last only at that level, and only if it follows no `DEL` and replaces each value that was set. Otherwise it is left out whole. Below level 2, increments count on top of it, as in 0.4.0.
 
-**Test.** `TestARestedClientsCommandComesLastOnlyIfItsRivalIsKept`. A transfer after a `DEL` moved there from the test that expects a command to run.
+**Tests.** `TestADelayedTransactionErasesNoRival` and `TestARestedClientsCommandComesLastOnlyIfItsRivalIsKept`. A transfer after a `DEL` moved there from the test that expects a command to run.
 
 **Cost.** With no fault, such a command is left out too, if its connection had rested and closes before the reply. A node cannot tell the two apart, and only the other write was confirmed.

@@ -125,7 +125,7 @@ func TestADepartedClientsTransactionGoesBeforeItsRival(t *testing.T) {
 
 // The rival may have been answered before the command was sent, so all of the command runs, and keeps what it replaces.
 func TestARestedClientsCommandIsNotCutToFitBeforeAnEarlierWrite(t *testing.T) {
-	for command, rival := range map[string]string{"MSET a 1 b 2": "SET b 0", "RENAME a b": "SET b 0", "SET b 100": "INCR b", "ATOLL.EXEC 3 SET a 1 3 SET b 2 3 EXPIRE b 9": "SET b 0"} {
+	for command, rival := range map[string]string{"MSET a 1 b 2": "SET b 0", "MSETNX a 1 b 2": "SET b 0", "RENAME a b": "SET b 0", "SET b 100": "INCR b", "ATOLL.EXEC 3 SET a 1 3 SET b 2 3 EXPIRE b 9": "SET b 0"} {
 		whole, _ := OpsOf(bytes.Fields([]byte(command))...)
 		if ops := handedOver(t, command, rival, order.Saved, false); len(ops) != len(whole) || ops[0].Spared.Since == 0 {
 			t.Errorf("%s, after %s, has become %d ops", command, rival, len(ops))
@@ -147,12 +147,45 @@ func TestARestedClientsCommandComesLastOnlyIfItsRivalIsKept(t *testing.T) {
 		{"MSET a 1 b 2", "DEL b", true, 0},
 		{"ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5", "DEL a", true, 0},
 		{"MSET a 1 b 2", "SET b later", false, 0},
+		{"MSETNX a 1 b 2", "SET b later", false, 0},
+		{"ATOLL.EXEC 3 RENAME a b 3 SET c 1", "SET b later", false, 0},
 		{"SET n 100", "INCRBY n 7", false, 2},
 	} {
 		f := start(t, Config{})
 		f.upgraded.Store(c.upgraded)
 		if ops := f.handedOver(t, c.command, c.rival, order.Saved, false); len(ops) != c.want {
 			t.Errorf("%+v: %d ops", c, len(ops))
+		}
+	}
+}
+
+// A transaction whose packets were delayed comes after its rival. What that wrote must stay the value, or become a conflict.
+func TestADelayedTransactionErasesNoRival(t *testing.T) {
+	const transfer = "ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5"
+	for _, c := range []struct {
+		commands, rival string
+		want, wantLast  string // the second is for feature level 2, if it then replaces the value
+	}{
+		{transfer, "SET a 100", "100", ""},
+		{transfer, "INCRBY a 100", "95", ""},
+		{"MULTI; DECR a; INCR b; EXEC", "INCRBY a 10", "9", ""},
+		{"MULTI; DECR a; INCR b; EXEC", "SET a 10", "10", ""},
+		{"ATOLL.EXEC 3 SET a 1 3 SET b 1", "SET a 10", "10", "1"},
+		{"ATOLL.EXEC 3 SET a 5 3 SET b 1", "INCR a", "6", "5"},
+	} {
+		for _, upgraded := range []bool{false, true} {
+			f := start(t, Config{})
+			f.upgraded.Store(upgraded)
+			app, want := f.dial(), c.want
+			app.script(c.rival, "...")
+			f.leaves(t, strings.Split(c.commands, "; ")...)()
+			if upgraded && c.wantLast != "" {
+				if ops := handedOver(t, c.commands, c.rival, order.Saved, false); len(ops) == 0 || ops[0].Spared.Since == 0 || !ops[0].Spared.OwnNodes {
+					t.Errorf("%s does not keep what %s wrote", c.commands, c.rival)
+				}
+				want = c.wantLast
+			}
+			app.script("MGET a", "["+want+"]")
 		}
 	}
 }

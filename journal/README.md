@@ -75,8 +75,12 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Transactions, edits and floats](decisions/transactions.md)
 - [A stock that cannot go below zero](decisions/stock.md)
 - [Lua scripts: counted steps at the host](decisions/scripts.md)
+- [One budget for a request, and a warning before a long turn](decisions/work-of-a-request.md)
 - [Hashes, sets and sorted sets: rows under a head](decisions/collections.md)
+- [A renewed collection comes back with all that expired since](decisions/revival.md)
+- [One check that a collection is whole, and rows that come ahead of a merge](decisions/whole-collections.md)
 - [Streams: an ID that stands for a set](decisions/streams.md)
+- [How a group's commands merge](decisions/groups-in-a-merge.md)
 - [What a second reader found in collections and scripts](decisions/testing-the-types.md)
 - [What a new tester found in streams, carrying and lost collections](decisions/testing-streams-and-carrying.md)
 
@@ -85,6 +89,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Safe retries](decisions/safe-retries.md)
 - [A session's uncertain write must not replace its next one](decisions/session-order.md)
 - [A doubt about one key picked the winner of another](decisions/floors-by-key.md)
+- [Pins: outranking a write in doubt without a new base](decisions/pins.md)
 - [Claims: an app's own SET does not replace its later increment](decisions/claims.md)
 - [An ID that ran in two islands counts once](decisions/once-in-two-islands.md)
 - [The guard against resends let them through, and refused honest increments](decisions/resend-guard.md)
@@ -113,6 +118,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [The command line pins its own node's certificate](decisions/cli-trust.md)
 - [One poller for the app port](decisions/one-poller.md)
 - [Users live on every node, outside the store](decisions/users.md)
+- [Many users travel behind the view, and those users wait](decisions/users-behind-the-view.md)
 
 ### Scale and speed
 
@@ -170,14 +176,22 @@ By the name of the file.
 - [An epoch that opened long after a meeting passed for part of the split](bugs/a-late-epoch-passed-for-the-splits.md)
 - [A parting held a working link to another site shut](bugs/a-parting-held-a-working-link-shut.md)
 - [A saved write was discarded under the number of a dropped one](bugs/a-saved-write-was-discarded-under-a-dropped-number.md)
+- [A set's beaten add dropped out of the conflicts](bugs/a-sets-beaten-add-was-dropped.md)
+- [A shown member aged as if it had lost](bugs/a-shown-member-aged-as-a-loser.md)
+- [An abandoned `ZADD` undid its session's later pop](bugs/abandoned-add-undid-later-pop.md)
+- [The Go client's abandoned script replaced its later `SET`](bugs/abandoned-script-replaced-later-set.md)
 - [An abandoned write came last, once closed connections' writes ran](bugs/abandoned-write-came-last.md)
+- [An aborted script replaced its app's next `SET`](bugs/aborted-script-replaced-later-set.md)
+- [An add past a deadline was lost beside a delete](bugs/add-past-a-deadline-was-lost-beside-a-delete.md)
 - [A restore that wrote no key deleted another island's value](bugs/adopted-conflict-deleted-a-live-key.md)
+- [An aged conflict returned when its hash expired](bugs/aged-conflict-returned-at-an-expiry.md)
 - [A loser that age had removed came back at the next write](bugs/aged-loser-returned-at-next-write.md)
 - [A loser that age had removed came back](bugs/aged-loser-returned.md)
 - [One bad sector in each keeper's checkpoint lost the store](bugs/all-checkpoints-damaged.md)
 - [With every disk full, reads and deletes were refused](bugs/all-disks-full.md)
 - [One bad byte on each keeper made the store unreadable for good](bugs/all-keepers-damaged.md)
 - [A lone node served reads for over 2 s, on answers that had waited out its freeze](bugs/answers-that-waited-out-a-freeze.md)
+- [Archiving a loser put both sides' members under one deadline](bugs/archiving-a-loser-joined-two-heads.md)
 - [A backup just after a heal lacked the other island's writes](bugs/backup-after-a-heal.md)
 - [A backup held half an MSET](bugs/backup-half-mset.md)
 - [A backup, or an `MGET`, had half an `MSET` after a split cut a merge](bugs/backup-in-a-cut-merge.md)
@@ -189,6 +203,8 @@ By the name of the file.
 - [A restarted keeper waited for writes that were never saved](bugs/bequest-of-a-dropped-tail.md)
 - [A short break in a merge granted locks that the other side held](bugs/blip-in-a-merge-granted-locks.md)
 - [A log that nobody read took its node out of the mesh](bugs/blocked-log.md)
+- [A blocked reader outlasted its user](bugs/blocked-reader-outlasted-its-user.md)
+- [A blocked reader with no keeper got no error, and skipped entries](bugs/blocked-reader-skipped-entries.md)
 - [Bulk writes at the host's site sent the host to and fro](bugs/bulk-writes-unseated-the-host.md)
 - [A subscriber with many patterns got no replies, and its node never stopped](bugs/busy-subscriber.md)
 - [A cache that joined an island with no keeper served a value that it knew was old](bugs/cache-among-strays-served-old.md)
@@ -198,40 +214,61 @@ By the name of the file.
 - [A cache served a remembered value past its deadline](bugs/cache-served-past-a-deadline.md)
 - [In a merge, caches turned to the other side's keeper, and then refused every read](bugs/caches-crossed-a-merge.md)
 - [A cancelled or held-up write replaced its app's next](bugs/cancelled-write-ran-late.md)
+- [Carried values vanished behind a slow clock](bugs/carried-values-vanished-behind-a-slow-clock.md)
+- [A category brought back a revoked `FLUSHDB`](bugs/category-brought-back-flush.md)
+- [After a gap, a changed stream gave no event](bugs/changed-stream-gave-no-event.md)
 - [Chaos seeds that failed only the checker](bugs/checker-triage.md)
 - [One bad sector stopped the sound nodes of an island](bugs/checkpoint-shows-lost-log.md)
+- [A chore put one side's members under the other's deadline](bugs/chore-expired-the-other-sides-members.md)
+- [An app's own `SET` beat its later increment, once 64 others had moved](bugs/claim-was-left-out-after-64-moves.md)
 - [A restart with wrong wall clocks let an earlier write win](bugs/clock-across-restarts.md)
 - [Nodes that had been off set the clock of a running mesh](bugs/clock-lineage.md)
+- [A closed connection's delayed command erased its app's next write](bugs/closed-command-erased-the-next-write.md)
+- [A closed connection's command was half applied](bugs/closed-command-was-cut-in-half.md)
+- [A closed connection's `XREADGROUP` ended its node](bugs/closed-group-read-ended-the-node.md)
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
+- [Consumer groups outgrew a full store](bugs/consumer-groups-outgrew-a-full-store.md)
+- [A key that was copied in a merge showed half of a transfer](bugs/copy-in-a-merge-showed-half-a-transfer.md)
+- [A stock with many corrections hung every host](bugs/corrected-stock-hung-every-host.md)
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
-- [`ATOLL.ONCE` ran twice on one side of a merge](bugs/once-twice-at-a-lagging-keeper.md)
-- [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
-- [Five smaller findings of the last audit](bugs/small-findings-of-the-last-audit.md)
-- [Starved caches hung the disk that all nodes share](bugs/starved-caches-hung-the-disk.md)
-- [Full islands ran a keeper out of memory](bugs/full-islands-ran-out-of-memory.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
+- [One pop in a merge that was then cut stopped its queue](bugs/cut-merge-stopped-a-queue.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
 - [The dashboard's lists misled](bugs/dashboard-lists.md)
 - [The status said that all was well while a spare path was dead](bugs/dead-spare-path.md)
 - [A deadline from a wrong guess outlived its clock](bugs/deadline-outlived-its-clock.md)
+- [A delayed write outlasted its host, and replaced its session's next](bugs/delayed-write-outlasted-its-host.md)
 - [A lock that its app had freed came back at the merge](bugs/delete-after-doubt.md)
-- [A `RENAME` lost a saved member of a set](bugs/rename-after-doubt.md)
-- [Storms that "did not converge" with equal data](bugs/unsettled-spare-keeper.md)
+- [Deleted streams came back, empty](bugs/deleted-streams-returned-by-a-chore.md)
+- [Deleted users filled the table for good](bugs/deleted-users-filled-the-table.md)
 - [A keeper that had served through another could not go back to its copy](bugs/detour-shut-out-own-copy.md)
 - [A dismissal hid increments that it had never seen](bugs/dismissal-hid-new-increments.md)
+- [A dismissed score became the value](bugs/dismissed-score-became-the-value.md)
 - [A parcel that did not fit was dropped](bugs/dropped-parcel.md)
 - [A standby dropped a proposal, and writes stopped for good](bugs/dropped-proposal.md)
 - [A dropped tail came back in three more ways](bugs/dropped-tail-came-back.md)
+- [An earlier DESTROY or DELCONSUMER silently beat later writes](bugs/earlier-delete-beat-later-group-writes.md)
+- [An earlier SETID beat a later one](bugs/earlier-setid-beat-a-later-one.md)
 - [A first read that ran early did not catch up](bugs/early-read-skipped-catching-up.md)
+- [A hash that was emptied in a merge kept its deadline](bugs/emptied-hash-kept-its-deadline.md)
 - [A mesh of emptied nodes did not say why it refused reads](bugs/emptied-mesh-named-no-cause.md)
 - [A promoted cache called its empty store whole](bugs/empty-copy-became-whole.md)
+- [An empty node called a good password wrong](bugs/empty-node-called-a-password-wrong.md)
+- [An empty node published for `default` after it was turned off](bugs/empty-node-served-default.md)
 - [Nodes that exchanged addresses never met again](bugs/exchanged-addresses.md)
+- [Expired hashes kept an empty store full](bugs/expired-hashes-kept-an-empty-store-full.md)
+- [Expired members became conflicts with no split](bugs/expired-members-became-conflicts.md)
 - [An export held half an MSET](bugs/export-half-mset.md)
+- [A failed trim of the history kept the disks full](bugs/failed-history-trim-filled-the-disks.md)
+- [A start that failed changed the password](bugs/failed-start-changed-the-password.md)
+- [An op that wrote nothing ended an expired row](bugs/failed-write-ended-an-expired-row.md)
 - [A new subscriber was told `stale` on a healthy node](bugs/false-stale-after-idle.md)
 - [A cache over eight hops from a keeper refused everything](bugs/far-cache.md)
 - [Flapping on a long path stopped a side for over 5 s](bugs/far-flapping.md)
 - [A floor over a minute ahead was ignored, and a guessed clock made floors](bugs/far-floors.md)
+- [Two early records of a returning site paused another site's reads](bugs/fetched-records-paused-reads.md)
+- [Rows that a host fetched in a merge stopped other writes](bugs/fetches-filled-a-link-in-a-merge.md)
 - [A host gave way while it waited to ask for six records](bugs/few-due-records.md)
 - [A cache's retries waited behind a replay of almost nothing](bugs/few-held-writes.md)
 - [Finished exports refused the next](bugs/finished-exports-refused-the-next.md)
@@ -242,14 +279,21 @@ By the name of the file.
 - [The judges' excuses for flapping paths are too wide](bugs/flapping-excuses.md)
 - [A flapping radio stopped the healthy side](bugs/flapping-path.md)
 - [A deleted user could flush the mesh](bugs/flush-after-a-revocation.md)
+- [A flush never answered OK while a node was away](bugs/flush-never-answered-ok.md)
 - [A keeper with less memory than its folder needed crashed at each start](bugs/folder-larger-than-memory.md)
 - [After `atoll forget`, `MGET` showed half an `MSET`](bugs/forget-showed-half-an-mset.md)
 - [A forgotten site's earlier write undid a freed delete](bugs/forgotten-site-undid-a-delete.md)
 - [An export left formulas live after a line break](bugs/formula-after-line-break.md)
+- [A freed delete beat a late site's adds](bugs/freed-delete-beat-a-late-sites-adds.md)
 - [Reads miss a write whose holders are frozen (open)](bugs/frozen-holders.md)
+- [A full disk forgot a new password](bugs/full-disk-forgot-the-password.md)
 - [Full disks left sound nodes with no host](bugs/full-disk-no-host.md)
 - [A gateway with a full disk stopped a merge](bugs/full-gateway-stopped-a-merge.md)
+- [Full islands ran a keeper out of memory](bugs/full-islands-ran-out-of-memory.md)
+- [The status called a full link lossy](bugs/full-link-was-called-lossy.md)
 - [A full radio was left for a far thinner backup](bugs/full-radio-left-for-thinner-backup.md)
+- [A full store refused a write of nothing](bugs/full-store-refused-a-write-of-nothing.md)
+- [A full store refused float increments](bugs/full-store-refused-float-increments.md)
 - [The store stayed full for want of a checkpoint](bugs/full-until-a-checkpoint.md)
 - [A gap before a satellite stopped a site's writes for 9 s](bugs/gap-before-a-satellite.md)
 - [The checker took a keeper that refused one key for a holder of its write](bugs/gated-read-proved-nothing.md)
@@ -257,37 +301,57 @@ By the name of the file.
 - [Go calls that waited for a connection ran past `RetryFor`](bugs/go-calls-outran-retryfor.md)
 - [A Go client with short deadlines never wrote again](bugs/go-deadline-renewed-its-floor.md)
 - [One write in doubt kept taking a Go client to a dead address](bugs/go-doubt-starved-calls.md)
+- [The Go client's Follow from "$" skipped entries](bugs/go-follow-from-now-skipped-entries.md)
+- [The Go client reported a saved write as refused](bugs/go-refused-repeat-passed-for-the-answer.md)
+- [The Go client ran a script again for the words of its error](bugs/go-reran-a-script-for-its-error.md)
 - [A Go client's session came to need both sides of a split](bugs/go-session-on-two-sides.md)
+- [The Go client confirmed a `SET` of a stock](bugs/go-set-confirmed-a-rejected-write.md)
+- [The Go client could never read a slow reply](bugs/go-slow-reply-counted-as-silence.md)
 - [A slow Go watch fell behind with no warning](bugs/go-slow-watch.md)
+- [A group was given a deleted entry in a merge](bugs/group-got-a-deleted-entry-in-a-merge.md)
+- [A group that read many streams never got an entry](bugs/group-of-many-streams-never-delivered.md)
+- [A split while keys were freed lost a count](bugs/half-freed-counter-lost-a-count.md)
+- [After a doubt, half a hash outlived the other side's later `DEL`](bugs/hash-outlived-del-after-a-doubt.md)
+- [A hash that was renewed in two splits lost its fields](bugs/hash-renewed-in-two-splits-lost-its-fields.md)
 - [A connection's first request was held up, and replaced its app's next write](bugs/held-first-request.md)
+- [A held scan listed hidden keys](bugs/held-scan-listed-hidden-keys.md)
 - [A write that the network held up replaced its session's later one](bugs/held-up-before-the-node.md)
 - [On a busy node, a held-up write replaced its app's next](bugs/held-write-on-busy-node.md)
 - [Held writes ran out of time after a heal (partly open)](bugs/held-writes-after-a-heal.md)
+- [A hidden member's conflict vanished with its winner](bugs/hidden-conflict-vanished-with-its-winner.md)
 - [One failed read of the history ended the process](bugs/history-read-error.md)
 - [A hole in an old log passed for a lost end, and a lost parcel for nothing](bugs/hole-passed-for-a-lost-end.md)
 - [A request that came before the app port was served could crash the node](bugs/http-before-the-app-port.md)
 - [Profiles skipped the password, and a refused watch never came back](bugs/http-guards.md)
 - [An HTTP client that closed its sending side got 503](bugs/http-half-close.md)
+- [HTTP gave an unknown user `default`'s rights](bugs/http-unknown-user.md)
+- [After a thin link failed, an ID ran twice on one connection](bugs/id-ran-twice-after-a-thin-link-failed.md)
 - [IDs alone made a store of one key full](bugs/ids-filled-the-store.md)
 - [An import saved wrong keys and values from ordinary files](bugs/import-misreads.md)
 - [An uncertain SET beat its app's later increment](bugs/increment-after-doubt.md)
 - [An increment early in a merge missed the other side's writes](bugs/increment-in-a-merge.md)
+- [One app's increment was added to another's `SET`](bugs/increment-landed-on-another-apps-recount.md)
 - [Increments answered after both leaders' disks hung](bugs/increments-answered-after-two-hung-disks.md)
 - [Increments wait over 5 s in a merge over a lossy satellite (open)](bugs/increments-wait-in-a-satellite-merge.md)
 - [An island came back into a view in pieces](bugs/island-returned-in-pieces.md)
 - [A keeper that was 8 MB behind became host over a thin link](bugs/keeper-far-behind-took-the-island.md)
 - [An island with no keeper said that a key had no losers](bugs/keeperless-history-looked-empty.md)
 - [After a restart, an island with no keeper refused the keys that it had written](bugs/keeperless-island-forgot-its-keys.md)
+- [Keepers differed over a group from before the upgrade](bugs/keepers-differed-over-an-upgraded-group.md)
 - [A list of changed keys left one out](bugs/key-list-left-out-a-key.md)
+- [Keys deleted in a backup stayed in memory](bugs/keys-deleted-in-a-backup-stayed-in-memory.md)
 - [A keeper that came back behind stopped the reads of its site's caches](bugs/lagging-keeper.md)
+- [Large expired values stopped the sweep](bugs/large-expired-values-stopped-the-sweep.md)
 - [Unread MGETs exhausted memory, and made other MGETs "too large"](bugs/large-replies.md)
 - [A cache refused for good what a keeper answered](bugs/large-states-on-a-cache.md)
+- [Large values kept a fast clock's deadline](bugs/large-values-kept-a-fast-clocks-deadline.md)
 - [Sweeps in the last round of fixes](bugs/last-sweeps.md)
 - [Which late effects of an uncertain write are wrong](bugs/late-effects.md)
 - [A late path between two leaves gave a second host](bugs/late-path-between-leaves.md)
 - [A standby's late tail granted a lock twice and undid saved decrements](bugs/late-tail-undid-saved-writes.md)
 - [Leaders that kept stalling stopped a far site's writes for as long as that lasted](bugs/leaders-that-keep-stalling.md)
 - [Leaders that woke together saved beside the new host](bugs/leaders-that-wake-together.md)
+- [A limited user's backup did not say that it left keys out](bugs/limited-backup-said-nothing.md)
 - [A link kept one root key for life, and a snapshot repeated its nonces](bugs/link-keys.md)
 - [A listed loser left the history at a later merge](bugs/listed-loser-left-the-history.md)
 - [An import or a restore never ended behind a thin link](bugs/load-on-a-thin-link.md)
@@ -299,18 +363,26 @@ By the name of the file.
 - [Losers aged from their write, not from when they lost](bugs/losers-aged-from-their-write.md)
 - [Listed losers went with a temporary keeper's copy](bugs/losers-dropped-with-a-copy.md)
 - [Displaced losers lived only in memory, and spread slowly](bugs/losers-only-in-memory.md)
+- [A DESTROY that lost still erased pending entries](bugs/losing-destroy-erased-pending-entries.md)
 - [A copy with one bad byte called itself whole, and served the value from before](bugs/lost-frame-of-unknown-extent.md)
+- [A backup of 200 users did not restore](bugs/many-users-did-not-restore.md)
+- [Many users kept two hosts after a heal](bugs/many-users-kept-two-hosts.md)
+- [A member's listed conflict vanished](bugs/members-listed-conflict-vanished.md)
 - [A mended radio was never used again beside a thin tunnel](bugs/mended-radio-never-used.md)
 - [A merge's excuse for old answers had no end](bugs/merge-excuse-had-no-end.md)
 - [One host granted a lock that the other side had granted](bugs/merge-granted-a-lock-twice.md)
 - [A merge hid writes from a subscriber](bugs/merge-overtook-a-subscriber.md)
+- [Members that a merge brought gave no event](bugs/merged-members-gave-no-event.md)
 - [A keeper's MGET read across a gap](bugs/mget-read-across-a-gap.md)
 - [MGET showed half an MSET in a merge, or for a whole split](bugs/mget-torn-in-a-merge-or-split.md)
+- [A node with no `settings.json` had no password or TLS](bugs/missing-settings-dropped-the-password.md)
 - [A pipeline that read and then set each key lost half its writes](bugs/mixed-pipeline-ran-out-of-time.md)
 - [A cache that had changed sides called a history empty](bugs/moved-cache-called-a-history-empty.md)
 - [A cache that changed sides served a value that it knew was old](bugs/moved-cache-served-what-it-knew-was-old.md)
 - [A break nearby, on a long path, excused a due write](bugs/near-break-on-a-long-path.md)
 - [A gateway's new address warned of a dead path for good](bugs/new-address-warned-of-a-dead-path.md)
+- [A grant from a new disk beat a revocation](bugs/new-disk-beat-a-revocation.md)
+- [A group that was made anew or rewound skipped entries](bugs/new-group-skipped-entries-after-a-merge.md)
 - [A new hub cut caches off from their keeper](bugs/new-hub-cut-off-a-keeper.md)
 - [With every node wiped, no tool pointed to `recover`](bugs/no-word-of-recover.md)
 - [A host's crash cost a second more when the tree turned round](bugs/offer-lost-as-the-tree-turned.md)
@@ -319,43 +391,75 @@ By the name of the file.
 - [A horizon of an earlier release removed new losers](bugs/old-horizon-after-an-upgrade.md)
 - [Old reads after a brief or one-sided meeting](bugs/old-reads-after-a-brief-meeting.md)
 - [The old secret went on working after a change](bugs/old-secret-remembered.md)
+- [`ATOLL.ONCE` ran twice on one side of a merge](bugs/once-twice-at-a-lagging-keeper.md)
 - [`ATOLL.ONCE` counted twice on the cache that had answered `UNCERTAIN`](bugs/once-twice-in-a-later-epoch.md)
+- [An ID that was repeated just after a heal ran again](bugs/once-twice-just-after-a-heal.md)
 - [ATOLL.ONCE counted twice on a node that had answered UNCERTAIN](bugs/once-twice.md)
+- [One cache refused reads through a merge](bugs/one-cache-refuses-through-a-merge.md)
 - [A new node never heard of absent ones](bugs/one-directory.md)
 - [One pause of the leaders stopped writes for over 5 s](bugs/one-pause-two-waits.md)
 - [One node with a short age removed history for all](bugs/one-short-age-removed-history.md)
+- [One node sent all the beacons, and hid its island from those out of its range](bugs/one-speaker-hid-its-island.md)
 - [Idle connections took the files that the disk needed](bugs/open-files.md)
 - [The last open seeds](bugs/open-seeds.md)
+- [The order of merging decided an expiry](bugs/order-of-merging-decided-an-expiry.md)
 - [Outgrown hubs took the standby, and stopped new keys](bugs/outgrown-hubs.md)
 - [An outgrown keeper with only caches for neighbours served nothing](bugs/outgrown-keeper-among-caches.md)
 - [Keepers that the store had outgrown dropped a loser with their copies](bugs/outgrown-keepers-dropped-a-loser.md)
+- [An overwrite let newer members expire with no trace](bugs/overwrite-expired-newer-members.md)
+- [An overwrite of large fields never ended](bugs/overwrite-of-large-fields-never-ended.md)
+- [An overwrite of another type showed a placeholder, and dropped a write](bugs/overwrite-showed-a-placeholder.md)
+- [Overwrites filled the disks for good](bugs/overwrites-filled-the-disks.md)
+- [Atoll's own commands ignored the categories of types](bugs/own-commands-escaped-categories.md)
 - [A parcel was built twice](bugs/parcel-built-twice.md)
 - [A node with no whole copy brought the end of a log, and `MGET` read across the gap](bugs/partial-log-tore-a-read.md)
 - [A parting closed links that worked](bugs/parting-closed-sound-links.md)
 - [A parting closed a sound link to a third site](bugs/parting-closed-the-way-round.md)
 - [A path that dropped large packets stopped most of the mesh](bugs/path-drops-large-packets.md)
 - [A peer's pause counted as a break, and put off a failover (open)](bugs/pause-counted-as-a-break.md)
+- [A site that paused with its host served a deleted user](bugs/paused-site-served-a-deleted-user.md)
 - [A cache's PEEK gave too low an age](bugs/peek-age-too-low.md)
+- [A pending entry was shown as deleted in a merge](bugs/pending-entry-was-shown-as-deleted.md)
 - [A node pinned as a cache took a keeper's place](bugs/pinned-cache-took-a-place.md)
+- [A pipeline of writes to small hashes was refused in a merge](bugs/pipeline-of-hsets-was-refused-in-a-merge.md)
+- [A limited user's pipelined read got NOPERM](bugs/pipelined-read-got-noperm.md)
 - [A polite stop failed writes when the duty crossed a long link](bugs/polite-stop-over-a-long-link.md)
 - [A polite stop took over 5 s, or stayed standby](bugs/polite-stop-overran.md)
 - [A write on one connection replaced a later one on another](bugs/pool-order.md)
+- [A write that a proxy held for 50 ms lost its app's next](bugs/proxy-brief-hold-lost-a-value.md)
 - [A write that a proxy held replaced its app's next](bugs/proxy-held-write.md)
+- [A quiet keeper with many hashes froze every two minutes](bugs/quiet-keeper-froze-for-a-collection.md)
 - [A slow client of `ATOLL.WATCH` was sent old values (fixed in the node)](bugs/raw-watch-gave-old-values.md)
+- [Consumers that read their own pending entries stopped all writes](bugs/reading-own-pending-stopped-all-writes.md)
+- [The README's test command failed on an idle machine](bugs/readme-tests-starved-each-other.md)
 - [/readyz said 200 while a stopping node refused every read](bugs/ready-while-stopping.md)
+- [A stuck modem, a lossy radio and a rejoin by satellite](bugs/real-links.md)
+- [A rebooted site stripped a renewed hash](bugs/rebooted-site-stripped-a-renewed-hash.md)
 - [ATOLL.RECEIPT named the epoch of a refused write](bugs/receipt-of-refusal.md)
 - [A client that reconnected missed its own write](bugs/reconnect-missed-own-write.md)
 - [Records stayed young beside their standby](bugs/records-stayed-young-beside-their-standby.md)
 - [`atoll recover` refused a folder that runs with `--copy-of`](bugs/recover-refused-a-copy.md)
 - [A recovery was noticed too early, too often, or overruled](bugs/recovery-noticed-wrongly.md)
 - [A recovered mesh took absent writes for lost ones](bugs/recovery-wrote-off-absent-writes.md)
+- [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
+- [A remembered password beat the environment's](bugs/remembered-password-beat-the-environment.md)
+- [A removed member came back in a merge](bugs/removed-member-returned-in-a-merge.md)
+- [A `RENAME` lost a saved member of a set](bugs/rename-after-doubt.md)
+- [A RENAME in a merge listed a false conflict](bugs/rename-in-a-merge-listed-a-false-conflict.md)
+- [A renewed hash came back without a field](bugs/renewed-hash-came-back-without-a-field.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
+- [A repeated take blocked the take behind it](bugs/repeated-take-blocked-its-pipeline.md)
 - [A sound UTF-16 file was called cut short](bugs/replacement-character-in-an-import.md)
 - [A replayed "gone" ended a link](bugs/replayed-gone.md)
 - [A refusal began with two dashes](bugs/reply-began-twice.md)
+- [A request that no node could decode closed links](bugs/request-that-no-node-could-decode.md)
+- [The rescue failed on a node's own LAN address](bugs/rescue-on-own-address.md)
 - [A resend counted twice after its node was killed](bugs/resend-after-a-kill.md)
 - [An increment counted twice if its connection broke within 0.6 s](bugs/resend-after-a-quick-break.md)
 - [go-redis counted twice when its network dropped out](bugs/resend-before-the-close.md)
+- [A resent `ACL DELUSER` was confirmed unsaved](bugs/resent-deluser-was-unsaved.md)
+- [A resent increment of a field counted zero times](bugs/resent-field-increment-counted-zero-times.md)
+- [A restore under one ID left a stock empty](bugs/resent-restore-left-a-stock-empty.md)
 - [RESET kept a connection open with no password](bugs/reset-and-auth.md)
 - [`RESET` left a ceiling and a refused token](bugs/reset-kept-a-ceiling.md)
 - [A restart made a cache serve a value that it was refusing as too old](bugs/restart-cleared-a-caches-debt.md)
@@ -365,21 +469,36 @@ By the name of the file.
 - [A restart of a site's new nodes made its old keepers drop every copy](bugs/restarting-successors-dropped-copies.md)
 - [Restarts in a merge made a sound keeper refuse reads](bugs/restarts-in-a-merge-bound-a-keeper.md)
 - [No backup could be restored once every keeper's disk was gone](bugs/restore-after-all-keepers-lost.md)
+- [A restore counted a stock that it left alone as written](bugs/restore-counted-a-stock-as-written.md)
 - [A restore dropped conflicts](bugs/restore-dropped-conflicts.md)
+- [A restore gave every node one node's password](bugs/restore-pinned-a-password.md)
 - [A restore lists a dismissed counter again (partly open)](bugs/restore-revived-a-dismissed-counter.md)
+- [A restored collection kept a later deadline, and vanished](bugs/restored-collection-kept-a-later-deadline.md)
+- [A restored delivery was swept away before its group came](bugs/restored-delivery-was-swept-before-its-group.md)
+- [Restored entries lost to an earlier trim](bugs/restored-entries-lost-to-an-earlier-trim.md)
+- [A restored stock counted twice](bugs/restored-stocks-counted-twice.md)
 - [Retiring nodes by the manual lost writes](bugs/retiring-loses-writes.md)
+- [A retried renewal undid another app's DEL](bugs/retried-renewal-undid-a-logout.md)
 - [A node that restarted showed less than it had](bugs/returns-with-less.md)
+- [A revoked administrator kept its connection](bugs/revoked-admin-stayed-connected.md)
 - [Nodes too small for the store stopped new keys, or their own reads](bugs/room-small-nodes.md)
+- [A rough trim was refused for good](bugs/rough-trim-was-refused-for-good.md)
+- [A rule with no effect got `OK`](bugs/rule-with-no-effect.md)
 - [A break that a satellite bridges between two small nodes gave a second host](bugs/satellite-bridge-gave-two-hosts.md)
+- [A scan listed the reserved key of a row](bugs/scan-listed-a-rows-key.md)
 - [A listing never ended when its pages went to different nodes](bugs/scan-never-ended.md)
 - [Many scans through a cache deposed its keepers](bugs/scans-deposed-keepers.md)
+- [Scripts shared one TIME](bugs/scripts-shared-one-time.md)
 - [A side elected a host before its split was real](bugs/second-host-before-a-real-split.md)
+- [A second loser erased a field's conflict](bugs/second-loser-erased-a-fields-conflict.md)
 - [A second `MSET` hid that a site lacked the first](bugs/second-mset-hid-the-first.md)
+- [A second password dropped each node's own](bugs/second-password-dropped-the-own.md)
 - [One bad sector where a checkpoint's frames met its parity lost the file](bugs/sector-beside-parity.md)
 - [Five short breaks on a long path gave two hosts](bugs/serving-through-breaks.md)
 - [A session's saved SET lost to its own earlier SET](bugs/set-below-own-write.md)
 - [A `SET` in a merge hid that the host lacked an `MSET`](bugs/set-in-a-merge-dropped-its-tie.md)
 - [A `SET` in a merge dropped the tie of an `MSET` that had lost its key](bugs/set-of-a-conflict-dropped-the-losers-tie.md)
+- [A SET of an expired key erased a collection that the other side had renewed](bugs/set-on-an-expired-key-erased-a-renewed-collection.md)
 - [A `SET` through the other side's keeper showed half of its own site's `MSET`](bugs/set-through-the-other-sides-keeper.md)
 - [An HTTP app with another app's token could never write a key that the other kept writing](bugs/shared-token-starved-http.md)
 - [Breaks of just under 2 s gave a second host again](bugs/short-break-gave-two-hosts-again.md)
@@ -395,47 +514,77 @@ By the name of the file.
 - [A slow HTTP watcher got values that had long been replaced](bugs/slow-http-watch-got-old-values.md)
 - [A merge over an idle satellite link missed its 30 s](bugs/slow-merge-on-a-long-path.md)
 - [A slow merge stopped every key at a healthy site](bugs/slow-merge-stopped-every-key.md)
+- [A dead name server, and a mesh that was founded anew](bugs/slow-names-and-a-new-founding.md)
+- [Five smaller findings of the last audit](bugs/small-findings-of-the-last-audit.md)
 - [A small relay filled the store, and the status was wrong about outgrown nodes](bugs/small-relay-filled-the-store.md)
+- [Small increments of a score did not add up](bugs/small-score-increments-did-not-add-up.md)
 - [A backup on a restarted cache lacked the other side's writes](bugs/snapshot-before-a-merge.md)
+- [A closing client's `DEL` beat another island's adds, or was refused](bugs/spared-del-beat-unseen-adds.md)
 - [A plain split made writes wait over 5 s at 400 nodes](bugs/split-wait-outlasted-held-writes.md)
+- [A split just after a handover was waited out twice](bugs/split-waited-out-twice.md)
+- [Two stale reads in storms with carried files](bugs/stale-reads-in-carrying-storms.md)
 - [A node took its own stall for a failing path](bugs/stall-made-a-parting.md)
 - [A standby of both sides discarded a saved write](bugs/standby-of-both-sides-discarded-a-saved-write.md)
+- [Starved caches hung the disk that all nodes share](bugs/starved-caches-hung-the-disk.md)
 - [A starved host kept its office](bugs/starved-host.md)
+- [A leaf was dropped under a load that all nodes shared](bugs/starved-leaf-was-dropped.md)
 - [The status gave no cause for a link that could not be made](bugs/status-gave-no-cause.md)
 - [With a short timeout, the status called a sound node stuck](bugs/status-outlasted-short-timeout.md)
-- [A split just after a handover was waited out twice](bugs/split-waited-out-twice.md)
 - [A steady counter was refused for as long as it had been running](bugs/steady-counter-refused.md)
 - [A polite stop cut a pipeline, and its resend counted twice](bugs/stop-cut-a-pipeline.md)
 - [A polite stop left HTTP writes uncertain, with no ID](bugs/stop-left-http-in-doubt.md)
+- [A stopping node told a blocked reader that its time was up](bugs/stop-passed-for-a-timeout.md)
 - [A store that outgrew memory crash-looped its keepers](bugs/store-outgrew-memory.md)
+- [A copy within the limits was refused if its target had the same members](bugs/store-over-old-members-was-refused.md)
+- [In a merge, commands on a stream missed the app's own entries and group](bugs/stream-commands-missed-own-entries.md)
 - [Two tests of long input failed under the race detector](bugs/stream-tests-under-the-race-detector.md)
 - [A pipeline of subscriptions was answered late](bugs/subscribe-pipeline-late.md)
 - [Subscribers missed events, and were not told](bugs/subscribers-not-told.md)
+- [A confirmed subscription heard nothing](bugs/subscription-after-a-refused-one.md)
 - [A new keeper froze at the end of its first parcel](bugs/survivors-held-the-loop.md)
 - [Sweeps while the last fixes came in](bugs/sweeps-during-the-fixes.md)
 - [Sweeps during the fixes for release 0.4](bugs/sweeps-of-0.4.md)
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
 - [Four seconds alone gave a keeper 25 s more of old reads](bugs/time-alone-renewed-an-excuse.md)
+- [With TLS, one connection too many ended the node](bugs/tls-crash-at-the-connection-limit.md)
 - [A token from before a recovery was told to try again for ever](bugs/token-from-before-a-recovery.md)
-- [A dead name server, and a mesh that was founded anew](bugs/slow-names-and-a-new-founding.md)
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
 - [Five misleading tools that a new operator still found](bugs/tools-that-still-misled.md)
+- [One transaction deposed host after host](bugs/transaction-deposed-the-host.md)
+- [A transaction's reply had no bound](bugs/transaction-reply-had-no-bound.md)
+- [A queue that the far site had trimmed delivered nothing in a merge](bugs/trimmed-queue-delivered-nothing-in-a-merge.md)
 - [A tunnel listed after 26 container bridges was never used](bugs/tunnel-behind-container-bridges.md)
 - [Two more cases of nodes that refused](bugs/two-more-cache-cases.md)
 - [Two partings at once closed a sound link](bugs/two-partings-closed-a-sound-link.md)
 - [Two silent nodes under different parents had a host unnoticed](bugs/two-silent-nodes-under-different-parents.md)
 - [`NOT_SAVED` for a saved write, after a new disk or `forget`](bugs/unaccounted-folders.md)
+- [An uncertain DEL beat its session's later HSET, if the hash was made again](bugs/uncertain-del-beat-a-field-of-a-remade-hash.md)
+- [An uncertain EXPIRE ended its session's later members](bugs/uncertain-expire-ended-later-members.md)
+- [An uncertain pop or `DEL` spoilt a member's later increment](bugs/uncertain-removal-beat-later-member-increment.md)
+- [An uncertain write undid its session's later `PERSIST` or `EXPIRE`](bugs/uncertain-write-undid-later-deadline.md)
+- [An uncertain `XADD` revived a stream that its session had deleted](bugs/uncertain-xadd-revived-a-stream.md)
 - [A mesh that started unmerged served only plain `SET`s](bugs/unmerged-start-refused-conditions.md)
 - [Starting a mesh whose sites had not merged stopped all writes](bugs/unmerged-start-stopped-all-writes.md)
 - [A file with a broken inode stopped every start](bugs/unopenable-file.md)
+- [Unread replies of collections took a host to 3.4 GB](bugs/unread-collections-exhausted-memory.md)
 - [A busy ioredis app counted twice after its node was killed](bugs/unread-reply-at-a-kill.md)
+- [Storms that "did not converge" with equal data](bugs/unsettled-spare-keeper.md)
 - [A node waited for good for records that had been discarded](bugs/void-records-barred-reads.md)
+- [A voided restore let a stock overspend in the next split](bugs/voided-restore-let-a-stock-overspend.md)
 - [Four waits behind red tests](bugs/waits-behind-red-tests.md)
+- [A guarded DEL removed merged members that nobody had seen](bugs/watch-missed-merged-members.md)
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
 - [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
+- [A woken node served `default` after it was turned off](bugs/woken-node-served-default.md)
 - [A watch went back, and an ID ran twice, in a merge behind a thin link](bugs/word-of-a-write-took-a-watch-back.md)
+- [After a thin link failed, a write built on an older row than its app had seen](bugs/write-built-on-an-older-row.md)
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
+- [A transaction that wrote its keys showed half of a transfer](bugs/writing-transaction-showed-half-a-transfer.md)
+- [A written-off site erased the other sites' new increments](bugs/written-off-site-erased-new-increments.md)
+- [A written-off site lowered the versions of missing keys](bugs/written-off-site-lowered-versions.md)
+- [A written-off site's fields vanished in a carried merge](bugs/written-off-sites-fields-vanished-by-file.md)
+- [A written-off site's merge never ended](bugs/written-off-sites-merge-never-ended.md)
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
-- [Two stale reads in storms with carried files](bugs/stale-reads-in-carrying-storms.md)
-- [One cache refused reads through a merge](bugs/one-cache-refuses-through-a-merge.md)
 - [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)
+- [XADD with an exact trim left entries in a merge](bugs/xadd-did-not-trim-in-a-merge.md)
+- [XADD missed its own entries after a thin link had failed](bugs/xadd-missed-own-entries-after-a-thin-link.md)

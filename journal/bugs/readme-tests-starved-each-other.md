@@ -1,0 +1,11 @@
+# The README's test command failed on an idle machine
+
+**Found by** a model-run tester on a fresh clone.
+
+**How it showed.** In `TestAStreamIsSlowedAndNotRefused`, 780 commands got `TRYAGAIN`.
+
+**Cause,** by reading. `go test ./...` starts 32 packages at once, and the simulator alone takes every core. That test's server has 500 ms for each command, so it refuses them after a short stall.
+
+**Fix.** Packages in real time take turns, and those in virtual time take only idle processors (`test/testpace`). The simulator's slow scripts also run side by side now, since the package took 568 s of its 600. No test's limits changed.
+
+**Test.** The command itself. CI runs the packages in virtual time ahead of it, so only a run by hand has all at once.

@@ -66,17 +66,50 @@ func TestAStockCommandThatRunsInSeveralIslandsCountsOnce(t *testing.T) {
 	}
 }
 
-func TestAPutThatRanTwiceIsUndoneAsFarAsItsStockAllows(t *testing.T) {
+func TestAPutThatRanTwiceAndWasSpentTwiceShowsAsADebt(t *testing.T) {
 	withStock(t, func(b bench) {
 		b.doAndSettle(splitOffB)
 		b.runAtEach([]record.Op{putOp(5)}, "a-2", "b-2")
 		b.expectTake("a-1", 10, record.Applied)
 		b.expectTake("b-1", 8, record.Applied)
 		b.doAndSettle("{do: heal}")
-		b.expectShares("0")
+		b.awaitValues(string(stockKey), "-3")
 		b.save("c-1", putOp(10))
-		b.Run(3 * time.Second)
-		b.expectShares("7")
+		b.awaitValues(string(stockKey), "7")
+		b.expectTake("c-1", 8, record.NoStock)
+		b.expectTake("c-1", 7, record.Applied)
+	})
+}
+
+func TestOtherSharesMakeUpForAPutThatRanTwice(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.doAndSettle(splitOffB)
+		b.runAtEach([]record.Op{putOp(5)}, "a-2", "b-2")
+		b.expectTake("a-1", 10, record.Applied)
+		b.doAndSettle("{do: heal}")
+		b.expectShares("5")
+	})
+}
+
+func TestAStockTakesBackThousandsOfResentTakes(t *testing.T) {
+	t.Parallel()
+	unjudged(t, twoPairs, idle(), func(b bench) {
+		const takes, atOnce = 6000, 200
+		b.Run(5 * time.Second)
+		b.save("a-0", record.SupplyOp(stockKey, record.Delivery{Site: "a", Units: takes}, record.Delivery{Site: "b", Units: takes}))
+		b.Run(time.Second)
+		b.doAndSettle(splitOffB)
+		for first := 0; first < takes; first += atOnce {
+			for _, node := range []string{"a-0", "b-0"} {
+				var ops []record.Op
+				for i := range atOnce {
+					ops = record.Once(ops, fmt.Append(nil, first+i), []record.Op{takeOp(1)})
+				}
+				b.answerTo(b.send(node, ops...))
+			}
+		}
+		b.doAndSettle("{do: heal}")
+		b.awaitValues(string(stockKey), fmt.Sprint(takes))
 	})
 }
 

@@ -495,7 +495,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, enum: [alone, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, held_off, nodes_unreachable, disk_failed, sites_behind, slow_disk, slow_processor, link_full, writes_queue, slow_nodes, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, far_host, level_held, unmirrored]}
+        code: {type: string, enum: [alone, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, held_off, nodes_unreachable, uncorrected, disk_failed, sites_behind, slow_disk, slow_processor, link_full, writes_queue, slow_nodes, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, far_host, level_held, unmirrored]}
         severity: {type: string, enum: [critical, warning, info]}
         message: {type: string}
         advice: {type: string}

@@ -32,6 +32,7 @@ var (
 	FineScores  = Feature{"counting a score with over 17 decimals", 2}
 	Scripts     = Feature{"a script", 1}
 	Foundings   = Feature{"a stock's founding", 2}
+	RankedRuns  = Feature{"taking back all of an ID's second run", 2}
 	StrictFloor = Feature{"a strict floor", 2}
 	Traces      = Feature{"word of the rows and IDs that a site has saved over a thin link", 2}
 	Doubts      = Feature{"wide authors, and values that are pinned above a write in doubt", 2}

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"time"
 
@@ -23,11 +22,22 @@ const KeepTime = Window + time.Minute
 // InWindow is the Delta of an Ask whose app says that the ID was first sent less than Window ago.
 const InWindow = 1
 
-// maxNoteBytes leaves room for the old value that a Set has returned.
-const maxNoteBytes = MaxValueBytes + 2<<10
+const (
+	// maxAnswerBytes leaves room for the old value that a Set has returned. It bounds all of a note that is not ranked.
+	maxAnswerBytes = MaxValueBytes + 2<<10
+	// maxNoteBytes leaves room for the keys that a command has counted, too.
+	maxNoteBytes = 1 << 20
+)
 
 // Fits reports whether a record can hold n.
-func (n Note) Fits() bool { return len(n.Append(nil)) <= maxNoteBytes }
+func (n Note) Fits() bool {
+	size := len(n.Append(nil))
+	if size <= maxAnswerBytes {
+		return true
+	}
+	n.Counts = nil
+	return n.ranked && size <= maxNoteBytes && len(n.Append(nil)) <= maxAnswerBytes
+}
 
 // A Topic is what the notes under a key are about.
 type Topic byte
@@ -44,6 +54,7 @@ const (
 	OfSurvivors Topic = 's' // which writes in the floor are still siblings; only in a parcel
 	OfFreed     Topic = 'g' // when the keys that have been freed were deleted, at the latest
 	OfTrace     Topic = 't' // what a node has shown beside a key's state; never in a record
+	OfOverdue   Topic = 'o' // which IDs are past their window; only in a parcel or a checkpoint
 	OfDropped   Topic = 'd' // which notes and receipts a store no longer has
 )
 
@@ -98,14 +109,17 @@ const (
 	Closed                 // and no other host has run it
 )
 
-// Done is encoded as one of these if Counts follow.
+// Done is encoded with these bits if Counts follow.
 const (
-	doneCounting     = 0x80 | Done // see areShort
-	doneCountingList = 0xc0 | Done
+	hasCounts Fact = 0x80
+	inList    Fact = 0x40 // see areShort
+	isRanked  Fact = 0x20
 )
 
+func (f Fact) counts() bool { return f&^(inList|isRanked) == Done|hasCounts }
+
 // Counts reports whether s holds a note with a Count.
-func (s *Sibling) Counts() bool { return s.head() == doneCounting || s.head() == doneCountingList }
+func (s *Sibling) Counts() bool { return s.head().counts() }
 
 func (s *Sibling) head() Fact {
 	if len(s.Held()) == 0 {
@@ -123,6 +137,8 @@ type Note struct {
 	Command []byte   // for Done: a digest of the command
 	Results []Result // for Done
 	Counts  []Count  // for Done: the increments that took effect
+	ranked  bool     // it has those, and no host of release 0.4.0 will see them; see twins.go
+	since   int64    // if so, the rank of the latest base that they are on
 
 	Epoch   uint64 // for Doubt: the tag of the epoch that the attempt was sent to
 	Relayed bool   // for Doubt: a keeper had it, and may have sent it to a later epoch
@@ -146,13 +162,9 @@ func (n Note) Append(b []byte) []byte {
 	b = wire.AppendInt(append(b, byte(n.Fact)), n.Time)
 	switch n.Fact {
 	case Done:
-		if b = wire.AppendList(wire.AppendBytes(b, n.Command), n.Results, Result.Append); areShort(n.Counts) {
-			b[head] = byte(doneCounting)
-			b = n.Counts[0].appendShort(b)
-		} else if len(n.Counts) > 0 {
-			b[head] = byte(doneCountingList)
-			b = wire.AppendList(b, n.Counts, Count.append)
-		}
+		var form Fact
+		b, form = n.appendCounts(wire.AppendList(wire.AppendBytes(b, n.Command), n.Results, Result.Append))
+		b[head] |= byte(form)
 	case Doubt:
 		b = wire.AppendBool(wire.AppendFixed(b, n.Epoch), n.Relayed)
 	}
@@ -163,15 +175,13 @@ func (n Note) Append(b []byte) []byte {
 func AppendNotes(notes []Note, data []byte, w Write) []Note {
 	for r := wire.NewReader(data); r.Len() > 0; {
 		n := Note{Fact: Fact(r.Byte()), Time: r.Int(), Write: w}
-		switch n.Fact {
-		case Done, doneCounting, doneCountingList:
-			if n.Command, n.Results = r.Bytes(), wire.ReadList(r, ReadResult); n.Fact == doneCounting {
-				n.Counts = []Count{readShortCount(r)}
-			} else if n.Fact == doneCountingList {
-				n.Counts = wire.ReadList(r, readCount)
+		switch {
+		case n.Fact == Done, n.Fact.counts():
+			if n.Command, n.Results = r.Bytes(), wire.ReadList(r, ReadResult); n.Fact != Done {
+				n.readCounts(r, n.Fact)
 			}
 			n.Fact = Done
-		case Doubt:
+		case n.Fact == Doubt:
 			n.Epoch, n.Relayed = r.Fixed(), r.Bool()
 		}
 		if r.Err() == nil {
@@ -189,24 +199,15 @@ func NotesIn(siblings []Sibling) (notes []Note) {
 	return notes
 }
 
-// First is the earliest note of a fact, or nil. If several islands have run an ID, it is the one that did most, since that is in the data.
+// First is the earliest note of a fact, or nil. If several islands have run an ID, it is the run that counts.
 func First(notes []Note, fact Fact) (first *Note) {
 	for i := range notes {
 		n := &notes[i]
-		if n.Fact == fact && (first == nil || cmp.Or(first.applied()-n.applied(), cmp.Compare(n.Time, first.Time), CompareDots(n.Dot, first.Dot)) < 0) {
+		if n.Fact == fact && (first == nil || compareRuns(n, first) < 0) {
 			first = n
 		}
 	}
 	return first
-}
-
-func (n *Note) applied() (ops int) {
-	for _, r := range n.Results {
-		if r.Status == Applied {
-			ops++
-		}
-	}
-	return ops
 }
 
 // A Verdict is the Number in the Result of a Guard or an Ask.

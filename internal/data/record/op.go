@@ -2,6 +2,7 @@ package record
 
 import (
 	"fmt"
+	"iter"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/session"
@@ -171,6 +172,22 @@ func CheckRequest(ops []Op) error {
 		}
 	}
 	return nil
+}
+
+// InRequests yields ops in as few requests as their limits allow.
+func InRequests(ops []Op) iter.Seq[[]Op] {
+	return func(yield func([]Op) bool) {
+		for len(ops) > 0 {
+			count, bytes := 1, ops[0].Size()
+			for ; count < min(len(ops), MaxOps) && bytes+ops[count].Size() <= MaxRequestBytes; count++ {
+				bytes += ops[count].Size()
+			}
+			if !yield(ops[:count:count]) {
+				return
+			}
+			ops = ops[count:]
+		}
+	}
 }
 
 // An Op's head has its kind and condition above these bits.

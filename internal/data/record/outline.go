@@ -32,6 +32,9 @@ func (s *Sibling) Omits() int {
 // Version is that of the conflict that s alone would be.
 func (s *Sibling) Version() string { return s.version() }
 
+// IsCounter reports whether s has any increment.
+func (s *Sibling) IsCounter() bool { return len(s.tallies) > 0 }
+
 // Base names the SET or DEL under s. Entries of different bases never affect each other.
 func (s *Sibling) Base() frontier.Dot { return s.base.dot }
 

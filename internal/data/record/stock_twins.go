@@ -2,7 +2,6 @@ package record
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -12,7 +11,7 @@ import (
 )
 
 // A stock's twins are taken back as a counter's are, share by share. Each correction is a line of the
-// ledger and a tally, both named after the twin. See twins.go and journal/decisions/stock.md.
+// ledger and a tally, of one name. See recount.go and journal/decisions/stock.md.
 
 // A move is the units that a command has added to one share, or taken if they are negative.
 type move struct {
@@ -58,7 +57,7 @@ func (g Ledger) share(digest uint32) *Share {
 	return nil
 }
 
-// A Correction is what has yet to be undone of one twin's move.
+// A Correction is what has yet to be undone of some twins' moves.
 type Correction struct {
 	Share
 	Units int64 // to add to the share, or to take if they are negative
@@ -66,54 +65,30 @@ type Correction struct {
 	Origin frontier.Origin
 }
 
-// maxCorrectedBytes is the size of ledger at which corrections end, so that they leave room for takes and puts.
-const maxCorrectedBytes = MaxValueBytes * 3 / 4
+// A ledger gets no new line for a correction past these sizes, so that takes and puts have room.
+// The first is for twins that are not ranked, each of which needs its own.
+const maxSinglyCorrectedBytes, maxCorrectedBytes = MaxValueBytes * 3 / 4, MaxValueBytes * 15 / 16
 
-// uncorrected lists what is due of an Uncount's moves, with no share yet. The tallies tell that, and spare decoding the ledger.
-func (s State) uncorrected(op *Op, winner *Sibling) iter.Seq2[move, Correction] {
-	return func(yield func(move, Correction) bool) {
-		room := (maxCorrectedBytes - len(winner.base.value)) / maxLineBytes
-		listed := map[frontier.Origin]bool{}
-		for _, t := range s.surplus(op, winner) {
-			for _, m := range t.moves {
-				c := Correction{Units: -m.units, Origin: originNamed(digestOfDot(t.dot).With(uint64(m.share)))}
-				if i, begun := slices.BinarySearchFunc(winner.tallies, tally{origin: c.Origin}, compareTallies); begun {
-					c.Units -= winner.tallies[i].sum.low
-				}
-				if c.Units == 0 || listed[c.Origin] {
-					continue
-				}
-				if listed[c.Origin] = true; len(listed) > room || !yield(m, c) {
-					return
-				}
-			}
-		}
+// undo is what takes m back, as a part of the correction with that name. Like a ledger's line, it counts units.
+func (m move) undo(name Digest, ranked bool) tally {
+	if name = name.With(uint64(m.share)); ranked && m.units > 0 {
+		name = name.With(1)
 	}
-}
-
-// needsCorrection is false while an empty stock has only puts to undo.
-func (s State) needsCorrection(op *Op, winner *Sibling) bool {
-	for _, c := range s.uncorrected(op, winner) {
-		if c.Units > 0 || winner.total().low > 0 {
-			return true
-		}
-	}
-	return false
+	return tally{origin: originNamed(name), count: uint64(max(m.units, -m.units)), sum: wide{low: -m.units}}
 }
 
 // Corrections lists those that an Uncount finds due on a stock.
 func (s State) Corrections(op *Op) (due []Correction) {
-	ledger := s.Ledger()
-	for m, c := range s.uncorrected(op, s.winner()) {
-		if share := ledger.share(m.share); share != nil {
-			c.Share = *share
-			due = append(due, c)
+	ledger, winner := s.Ledger(), s.winner()
+	for _, b := range s.lacked(op, winner) {
+		if share := ledger.share(b.share); share != nil {
+			due = append(due, Correction{*share, b.sum.low - winner.tally(b.origin, 0).sum.low, b.origin})
 		}
 	}
 	return due
 }
 
-// Corrected is WithLedger for a ledger that has yet to get some corrections. Each may be a part of what is due.
+// Corrected is WithLedger for a ledger that has yet to get some corrections.
 func (s State) Corrected(g Ledger, made []Correction, by *Op, w Write) (next State, hidden []Sibling, r Result) {
 	var named []tally
 	for _, c := range made {

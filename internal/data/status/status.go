@@ -35,6 +35,8 @@ type Status struct {
 	Members int      `json:"members"` // how many of Nodes are reachable
 	// Unaccounted lists the forgotten nodes, and those on a new folder, whose old folder has not been written off.
 	Unaccounted []string `json:"unaccounted"`
+	// Uncorrected says why a command that two islands ran may stay doubled. It shows in a warning.
+	Uncorrected string `json:"-"`
 	// HeldOff lists the sites that this node keeps out until their path is steady. They show in a warning.
 	HeldOff []string `json:"-"`
 	// Obstacles say why an address that this node tries gives no link. They show in a warning.

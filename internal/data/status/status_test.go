@@ -26,6 +26,7 @@ func TestWarnings(t *testing.T) {
 			s.Members, s.Host, s.Nodes[1].Reachable, s.Nodes[2].Reachable = 1, "", false, false
 		},
 		"one_copy This island has only one whole copy of the data: b.": func(s *Status) { s.Nodes[1].Role = "keeper" },
+		"uncorrected":      func(s *Status) { s.Uncorrected = "the ledger of a stock is full" },
 		"unmirrored":       func(s *Status) { s.Unmirrored = true },
 		"outgrown":         func(s *Status) { s.Outgrown = true },
 		"no_host":          func(s *Status) { s.Host, s.Serving = "", false },

@@ -84,6 +84,10 @@ var rules = []rule{
 			}
 			return naming("Unreachable nodes: ", s.Nodes, func(n Node) string { return when(!n.Reachable && inTouch[n.Site], n.ID) })
 		}},
+	{"uncorrected", Degraded, "Have apps resend to the same node, and check their totals after the merge. If a node is retired for good, run: atoll forget NODE",
+		func(s *Status) string {
+			return when(s.Uncorrected != "", "An ATOLL.ONCE that two islands ran may count twice, since "+s.Uncorrected+".")
+		}},
 	{"disk_failed", Degraded, "Free some space or replace the disk; the node's log has the error. It cannot be host or standby until then.",
 		func(s *Status) string {
 			return naming("Cannot write to disk: ", s.Nodes, func(n Node) string { return when(n.DiskFailed, n.ID) })

@@ -20,12 +20,7 @@ func correctedAndForked(t *testing.T, keys, twins int) island {
 		both(record.Once(nil, fmt.Append(nil, i), []record.Op{count(i)})...)
 	}
 	north.learnFrom(south)
-	for next, more := 0, true; more; more = next > 0 {
-		var ops []record.Op
-		if ops, next = north.store.Uncounts(next); len(ops) > 0 {
-			north.do(ops...)
-		}
-	}
+	north.uncount()
 	south.learnFrom(north)
 	for i := range keys {
 		both(count(i))
@@ -42,7 +37,7 @@ func TestLookingForTwinsJoinsAKeyOnce(t *testing.T) {
 	in := correctedAndForked(t, 1, 3000)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	ops, _ := in.store.Uncounts(0)
+	ops, _ := in.store.BeginRecount().Next(nil)
 	if runtime.ReadMemStats(&after); len(ops) > 0 || after.TotalAlloc-before.TotalAlloc > 8<<20 {
 		t.Errorf("one look gave %d ops, and took %d bytes", len(ops), after.TotalAlloc-before.TotalAlloc)
 	}

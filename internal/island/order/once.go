@@ -7,6 +7,7 @@ import (
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -122,7 +123,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		}
 	}
 	if done, ran := record.DoneBy(g.op, s.results[at:], s.stamp); ran && v == record.Ran {
-		done.Counts = counting.For(s.builder.Next().Seq)
+		counting.Into(&done, s.builder.Next().Seq, s.Level >= level.RankedRuns.Level)
 		if (len(steps) > 1 || steps[0].op.Kind >= record.Select) && !done.Fits() {
 			return false
 		}

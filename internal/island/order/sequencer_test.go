@@ -30,11 +30,16 @@ func encodeBundle(first uint64, requests ...[]record.Op) []byte {
 // order makes a batch of requests, as another node would parse it.
 func (s *sequencer) order(t testing.TB, requests ...[]record.Op) record.Batch {
 	t.Helper()
+	return s.orderAt(t, int64(s.next.Seq), requests...)
+}
+
+func (s *sequencer) orderAt(t testing.TB, stamp int64, requests ...[]record.Op) record.Batch {
+	t.Helper()
 	u, err := readBundle(wire.NewReader(encodeBundle(s.taken[1]+1, requests...)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	for s.begin(int64(s.next.Seq)); len(u.requests) > 0; {
+	for s.begin(stamp); len(u.requests) > 0; {
 		s.orderNext(&u)
 	}
 	b, _ := s.finish()

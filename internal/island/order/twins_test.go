@@ -18,8 +18,13 @@ func (in island) learnFrom(other island) {
 }
 
 func (in island) uncount() {
-	if ops, _ := in.store.Uncounts(0); len(ops) > 0 {
-		in.do(ops...)
+	for pass := in.store.BeginRecount(); pass != nil && !pass.Done(); {
+		ops, turn := pass.Next(nil)
+		for request := range record.InRequests(ops) {
+			in.do(request...)
+		}
+		for turn != nil && !turn() {
+		}
 	}
 }
 

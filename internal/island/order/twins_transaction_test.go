@@ -55,13 +55,13 @@ func TestEachLargeTransactionIsTakenBackInOneRequest(t *testing.T) {
 	}
 	in.learnFrom(other)
 	var ops []record.Op
-	for next, round := 0, 0; round < 3; round++ {
-		if ops, next = in.store.Uncounts(next); len(ops) != keys || !ops[0].Several {
+	for pass, round := in.store.BeginRecount(), 0; round < 3; round++ {
+		if ops, _ = pass.Next(nil); len(ops) != keys || !ops[0].Several {
 			t.Fatalf("request %d has %d ops, or they are not one write", round, len(ops))
 		}
 		in.do(ops...)
 	}
-	if ops, _ = in.store.Uncounts(0); len(ops) > 0 {
+	if ops, _ = in.store.BeginRecount().Next(nil); len(ops) > 0 {
 		t.Errorf("%d keys are left", len(ops))
 	}
 }

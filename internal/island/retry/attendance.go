@@ -55,6 +55,9 @@ func (a *Attendance) Settled() int64 {
 	return until - flight
 }
 
+// Partings has when each absent node was last here, or 0. It is valid until the next Take.
+func (a *Attendance) Partings() []int64 { return a.away }
+
 // Here reports whether a node is in the island.
 func (a *Attendance) Here(node record.Writer) bool { return a.nodes[node].since != 0 }
 

@@ -33,6 +33,7 @@ type Want struct {
 	first       *Want // of its request
 	site        string
 	units       int64
+	orLess      bool        // it takes what it can get
 	supplies    []record.Op // that its request runs first
 	until       time.Duration
 	parts       map[record.Holder]int64 // the shares that it is to come from; empty if they have too little
@@ -56,6 +57,7 @@ func (h *Host) Want(now time.Duration, op *record.Op, from record.Writer, state 
 	}
 	if op.Kind == record.Uncount {
 		w.units, w.parts = h.toUndo(op, state)
+		w.orLess = true
 	}
 	a.state, a.wants = record.Join(a.state, state.Clone()), append(a.wants, w)
 	h.touch(a)
@@ -87,7 +89,7 @@ func (h *Host) review(now time.Duration, a *account) (woke bool) {
 	covered := true   // and so are all before it
 	var holding *Want // the first that has parts. A repeat leaves its own unused, so only its end shows that later ones get none
 	for _, w := range a.wants {
-		if !w.fits(ledger, free) {
+		if w.settleFor(free); !w.fits(ledger, free) {
 			w.parts = w.divide(ledger, free)
 		}
 		for i, share := range ledger {
@@ -111,6 +113,18 @@ func (h *Host) review(now time.Duration, a *account) (woke bool) {
 		delete(h.accounts, a.key)
 	}
 	return woke
+}
+
+// settleFor lowers the units of a want that can do with less.
+func (w *Want) settleFor(free []int64) {
+	if !w.orLess {
+		return
+	}
+	var all int64
+	for _, units := range free {
+		all += max(units, 0)
+	}
+	w.units = min(w.units, all)
 }
 
 // fits reports whether w has parts, and each is still free.

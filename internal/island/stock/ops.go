@@ -45,7 +45,7 @@ func (h *Host) InDoubt(state record.State) int64 {
 }
 
 func (h *Host) take(ledger *record.Ledger, w *Want) record.Status {
-	if ledger.Total() < w.units {
+	if ledger.Total() < w.units && !w.orLess {
 		return record.NoStock
 	}
 	ledger.Pledge()
@@ -55,6 +55,7 @@ func (h *Host) take(ledger *record.Ledger, w *Want) record.Status {
 		d := w.account.deals[share.Holder]
 		granted[i], usable = h.granted(share, d), usable+h.usable(share, d)
 	}
+	w.settleFor(granted)
 	parts := w.divide(*ledger, granted)
 	switch {
 	case parts != nil:

@@ -84,19 +84,16 @@ func (n *Node) rescueOrphans(now time.Duration) {
 	if n.retiring {
 		rate = mostRescueBytes
 	}
-	for ops := store.Orphans(max(rate/4, rescueBytes)); len(ops) > 0; {
-		count, bytes := 1, ops[0].Size()
-		for ; count < min(len(ops), record.MaxOps) && bytes+ops[count].Size() <= record.MaxRequestBytes; count++ {
-			bytes += ops[count].Size()
+	for sent := range record.InRequests(store.Orphans(max(rate/4, rescueBytes))) {
+		for i := range sent {
+			size += sent[i].Size()
 		}
 		r.open++
-		sent := ops[:count:count]
 		n.front.Write(now, &order.Request{Ops: sent, Deadline: now + rescueWait*time.Second, Done: func(o order.Outcome) {
 			if r.open--; o.Fate == order.Saved && n.keeping.leaving && !n.replica.FillsGaps() { // the record may never come here
 				store.Rescued(sent)
 			}
 		}})
-		ops, size = ops[count:], size+bytes
 	}
 	r.sendAt = now + max(tick, time.Duration(size)*time.Second/time.Duration(rate))
 	if now >= r.surveyAt && size >= rescueBytes/2 {

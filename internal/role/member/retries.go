@@ -1,13 +1,10 @@
 package member
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/internal/island/retry"
 	"atoll/internal/mesh/link"
@@ -21,8 +18,8 @@ type retries struct {
 	roll     *retry.Roll
 	expireAt time.Duration
 
-	nextTwins int // where the next look at them starts
-	uncountAt time.Duration
+	twins           *twins
+	droppedCountsAt int64 // on the mesh clock; 0 once every node has been met since
 }
 
 func (n *Node) wireRetries() {
@@ -78,26 +75,9 @@ func (n *Node) reviewNotes(now time.Duration) {
 	if n.whole() {
 		merged := n.elector.Open() && !n.barrier.Merging() && n.barrier.CaughtUp(n.replica.Held())
 		n.roll.Take(meshTime, n.mesh.Known(), func(id string) bool { return n.view.Member(id) != nil }, merged)
-		store.HoldCounts(now, n.roll.Settled(), cmp.Or(n.room.gauge.NoteRoom(), order.MaxNoteBytes))
+		n.holdCounts(now, meshTime)
 	}
 	store.ExpireNotes(now, meshTime)
-}
-
-// uncountTwins has a host take back the increments that other islands have run under the same IDs.
-func (n *Node) uncountTwins(now time.Duration) {
-	if _, hosting := n.duty.(*order.Host); !hosting || now < n.uncountAt {
-		return
-	}
-	var ops []record.Op
-	n.uncountAt = now + tick
-	if ops, n.nextTwins = n.replica.Store().Uncounts(n.nextTwins); len(ops) > 0 {
-		n.uncountAt = now + expireEvery
-		n.front.Write(now, &order.Request{Ops: ops, Writer: n.writer, Deadline: n.uncountAt, Done: func(o order.Outcome) {
-			if slices.ContainsFunc(o.Results, func(r record.Result) bool { return r.Status == record.Applied }) {
-				n.uncountAt = 0
-			}
-		}})
-	}
 }
 
 // present is the node as its roll sees it.

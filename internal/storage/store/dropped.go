@@ -52,20 +52,7 @@ func (d *dropped) expire(now time.Duration) {
 }
 
 func (d *dropped) addShelf(s *shelf) {
-	spans := map[frontier.Origin]frontier.Range{}
-	for i := range s.entries.len {
-		by := s.entries.at(i).by
-		span, met := spans[by.Origin]
-		if !met {
-			span = frontier.Range{Origin: by.Origin, First: by.Seq}
-		}
-		span.First, span.Last = min(span.First, by.Seq), max(span.Last, by.Seq)
-		spans[by.Origin] = span
-	}
-	for _, span := range spans {
-		d.ids = d.ids.Add(span)
-	}
-	d.until = max(d.until, s.since+keepTime)
+	d.ids, d.until = d.ids.Union(s.records()), max(d.until, s.since+keepTime)
 }
 
 // addBook places each hour by both times, since a leap of years may lie between them.

@@ -22,6 +22,7 @@ type history struct {
 	orphans orphans
 
 	ids, names notes
+	overdue    frontier.Frontier // the records whose IDs are past their window, here or where they came from
 	receipts   receipts
 	dropped    dropped
 	floors     floors

@@ -87,6 +87,8 @@ type Inspection struct {
 	size    int            // of those
 	lacking map[string]int // the conflicts whose values are still on disk, by version
 
+	counters *[]record.Sibling // if set, a count also lists these conflicts
+
 	ownDone bool             // with the key's own history
 	members *memberConflicts // nil unless rows are left to read
 }
@@ -209,7 +211,9 @@ func (i *Inspection) judge() {
 	}
 	losers := i.State.Without(i.horizon).LosersOf(entries, func(base frontier.Dot) bool { return i.pileOf(base) == n })
 	if i.piles[n], i.judged, i.work = nil, n+1, i.work+len(pile); i.part.Count {
-		i.Count += len(losers)
+		if i.Count += len(losers); i.counters != nil {
+			*i.counters = append(*i.counters, slices.DeleteFunc(losers, func(l record.Sibling) bool { return !l.IsCounter() })...)
+		}
 		return
 	}
 	for k := range losers {

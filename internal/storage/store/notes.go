@@ -7,11 +7,12 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
 )
 
 const (
 	// shelfTime is the span of stamps that are dropped together.
-	shelfTime = int64(time.Minute / time.Millisecond)
+	shelfTime = record.NoteSpan
 	keepTime  = record.KeepTime
 	// crowdedBytes is well over what a host admits, so only starts and merges get a store there.
 	crowdedBytes = 128 << 20
@@ -26,6 +27,24 @@ type shelf struct {
 	end int64 // its stamps are in the minute before this
 	idling
 	counting
+}
+
+// records spans, in each log, those that its notes came in.
+func (s *shelf) records() (all frontier.Frontier) {
+	spans := map[frontier.Origin]frontier.Range{}
+	for i := range s.entries.len {
+		by := s.entries.at(i).by
+		span, met := spans[by.Origin]
+		if !met {
+			span = frontier.Range{Origin: by.Origin, First: by.Seq}
+		}
+		span.First, span.Last = min(span.First, by.Seq), max(span.Last, by.Seq)
+		spans[by.Origin] = span
+	}
+	for _, span := range spans {
+		all = all.Add(span)
+	}
+	return all
 }
 
 // Notes and receipts expire by the boot clock, since the mesh clock can leap, and
@@ -44,18 +63,18 @@ func (i *idling) idle(now time.Duration, size uint64) time.Duration {
 	return now - i.since
 }
 
-func (n *notes) add(key []byte, note *record.Sibling, by frontier.Dot) {
+func (n *notes) add(key []byte, note *record.Sibling, by frontier.Dot, overdue bool) {
 	end := note.Stamp - note.Stamp%shelfTime + shelfTime
 	i := slices.IndexFunc(*n, func(s *shelf) bool { return s.end == end })
 	if i < 0 {
-		i, *n = len(*n), append(*n, &shelf{pool: newPool(), end: end})
+		i, *n = len(*n), append(*n, &shelf{pool: newPool(), end: end, counting: counting{overdue: overdue}})
 	}
 	if p, digest := (*n)[i], digestOfEntry(key, note, by); !p.has(digest, by, note.Dot) {
 		if note.Counts() {
 			n.noteCount(p, key, note.Dot.Origin)
 		}
 		p.add(digest, key, note, by)
-		p.overdue = false
+		p.overdue = p.overdue && overdue
 	}
 }
 
@@ -79,9 +98,11 @@ func (n *notes) thin(meshTime int64, d *dropped) {
 func (h *history) addNote(topic record.Topic, key []byte, note *record.Sibling, by frontier.Dot) {
 	switch topic {
 	case record.OfID:
-		h.ids.add(key, note, by)
+		h.ids.add(key, note, by, h.overdue.Has(by))
 	case record.OfName:
-		h.names.add(key, note, by)
+		h.names.add(key, note, by, false)
+	case record.OfOverdue:
+		h.overdue = h.overdue.Union(frontier.Read(wire.NewReader(note.Held())))
 	case record.OfReceipts:
 		h.receipts.add(note)
 	case record.OfHorizon:
@@ -156,6 +177,9 @@ func (s *Store) ExportNotes(have frontier.Frontier, emit func(chunk []byte) erro
 	h.floors.export(&x)
 	if note, needed := h.dropped.note(have); needed {
 		x.addNote(record.OfDropped, note)
+	}
+	if slices.ContainsFunc(h.ids, func(on *shelf) bool { return on.overdue }) {
+		x.addNote(record.OfOverdue, unlogged(h.overdue.Append(nil)))
 	}
 	shelves, books := slices.Concat(h.ids, h.names), slices.Clone(h.receipts)
 	sizes := make([]int, len(shelves))

@@ -1,0 +1,236 @@
+package record
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// Twins are taken back in tallies that every host names alike, so the same correction by two hosts joins as one.
+// One tally has all that an origin has counted too much in a minute, or else a replay of many IDs would fill its key.
+// Like any tally it only grows: each pass over the twins adds them up anew, and writes a sum that has passed the key's.
+
+// NoteSpan is that minute. The notes of one are dropped together, so no later pass starts from a part of them.
+const NoteSpan = int64(time.Minute / time.Millisecond)
+
+// Keys is what a Recount reads.
+type Keys interface {
+	Counted(key []byte) Counted
+	// Holds reports whether all that came with a record is here.
+	Holds(frontier.Dot) bool
+	// Hides reports whether a write is no part of its key's collection.
+	Hides(key []byte, write frontier.Dot) bool
+	// Losers lists a key's conflicts, if they have been read.
+	Losers(key []byte) (_ []Sibling, read bool)
+}
+
+// A Counted is a state with its winner, which takes time to find for each correction that it has.
+type Counted struct {
+	state  State
+	winner *Sibling
+}
+
+// Counted readies s for a Recount.
+func (s State) Counted() Counted { return Counted{s, s.winner()} }
+
+// A takeBack is a tally that a value should have.
+type takeBack struct {
+	tally
+	on    uint32       // the digest of the value's base
+	last  frontier.Dot // the latest of its twins
+	share uint32       // of a stock
+}
+
+func (t *takeBack) append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendInt(wire.AppendFixed(b, uint64(t.origin)), t.floor), t.count)
+	b = t.last.Append(wire.AppendUint(t.sum.appendRest(wire.AppendInt(b, t.sum.low)), uint64(t.on)))
+	return wire.AppendUint(b, uint64(t.share))
+}
+
+func readTakeBack(r *wire.Reader) takeBack {
+	return takeBack{tally{frontier.Origin(r.Fixed()), r.Int(), r.Uint(), readWide(r.Int(), r)}, uint32(r.Uint()), frontier.ReadDot(r), uint32(r.Uint())}
+}
+
+// takeBacksInOp fit an Op's Value.
+const takeBacksInOp = 512
+
+// A Recount is one pass over the IDs that have twins. Its zero value is ready.
+type Recount struct {
+	// Full says that a stock's ledger has no room for a correction.
+	Full bool
+
+	sums  map[sumID]*takeBack
+	due   []*debt
+	dueOn map[valueID]*debt
+	bytes int
+}
+
+// A valueID names a key's value, or one of its conflicts.
+type valueID struct {
+	key  string
+	base uint32
+	lost bool
+}
+
+type sumID struct {
+	valueID
+	origin frontier.Origin
+}
+
+// A debt is the tallies that a value lacks.
+type debt struct {
+	valueID
+	value   *Sibling
+	backs   []*takeBack
+	several bool
+}
+
+// A Surplus is a twin that a value has too many.
+type Surplus struct {
+	twin
+	value *Sibling
+	lost  bool
+}
+
+// SurplusOf lists those of an ID's notes, whether or not they have been taken back. It fails if it needs conflicts that are unread.
+func SurplusOf(notes []Note, keys Keys) (all []Surplus, ok bool) {
+	hasCome := func(n *Note) bool { // a merge brings the notes first
+		return keys.Holds(n.Dot) || !slices.ContainsFunc(n.Counts, func(c Count) bool { return !keys.Counted(c.Key).state.hasSeen(twin{&c, n}.dot()) })
+	}
+	ok = true
+	for _, l := range littersOf(notes, hasCome) {
+		key := l.twins[0].Key
+		c := keys.Counted(key)
+		shown := func(t twin) bool { return c.state.hasSeen(t.dot()) && c.winner.carries(t) && !keys.Hides(key, t.dot()) }
+		for _, t := range l.surplus(shown) {
+			all = append(all, Surplus{t, c.winner, false})
+		}
+		if l.surplus(func(t twin) bool { return t.nth > 0 && (t.base != c.winner.base.digest() || !shown(t)) }) == nil {
+			continue
+		}
+		losers, read := keys.Losers(key)
+		ok = ok && read
+		for i := range losers {
+			for _, t := range l.surplus(losers[i].lostWith) {
+				all = append(all, Surplus{t, &losers[i], true})
+			}
+		}
+	}
+	return all, ok
+}
+
+// name is that of the correction which takes t back.
+func (t twin) name() Digest {
+	if !t.run.ranked {
+		return digestOfDot(t.dot())
+	}
+	return Digest(t.run.Dot.Origin).With(2).With(uint64(t.run.Time / NoteSpan)).With(uint64(t.base)).With(uint64(t.floor))
+}
+
+// Add takes the surplus of an ID. It must get none twice.
+func (r *Recount) Add(all []Surplus) {
+	for _, s := range all {
+		several := len(s.run.Counts) > 1
+		for _, m := range s.moves {
+			r.add(s, m.undo(s.name(), s.run.ranked), m.share, several)
+		}
+		if s.base != stockDigest {
+			back := tally{origin: originNamed(s.name()), count: 1, sum: wide{}.minus(s.amount)}
+			if s.floor > s.value.base.stamp {
+				back.floor = s.floor
+			}
+			r.add(s, back, 0, several)
+		}
+	}
+}
+
+func (r *Recount) add(s Surplus, part tally, share uint32, several bool) {
+	if r.sums == nil {
+		r.sums, r.dueOn = map[sumID]*takeBack{}, map[valueID]*debt{}
+	}
+	id := sumID{valueID{string(s.Key), s.value.base.digest(), s.lost}, part.origin}
+	back := r.sums[id]
+	if back == nil {
+		back = &takeBack{tally{origin: part.origin, floor: part.floor}, id.base, s.dot(), share}
+		r.sums[id] = back
+	}
+	back.count, back.sum, back.last.Seq = back.count+part.count, back.sum.plus(part.sum), max(back.last.Seq, s.dot().Seq)
+	had, d := s.value.tally(back.origin, back.floor), r.dueOn[id.valueID]
+	if had.count >= back.count {
+		return
+	} else if d == nil {
+		d = &debt{valueID: id.valueID, value: s.value}
+	}
+	if d.several = d.several || several; slices.Contains(d.backs, back) {
+		return
+	}
+	size := len(s.value.base.value) + (len(d.backs)+1)*maxLineBytes
+	if s.base == stockDigest && had.count == 0 && (size > maxCorrectedBytes || size > maxSinglyCorrectedBytes && !s.run.ranked) {
+		r.Full = true
+		return
+	}
+	if d.backs = append(d.backs, back); len(d.backs) == 1 {
+		r.dueOn[id.valueID], r.due, r.bytes = d, append(r.due, d), r.bytes+len(s.Key)+s.value.Size()
+	}
+}
+
+// Due counts the values that Ops will write, and about their bytes.
+func (r *Recount) Due() (values, bytes int) { return len(r.due), r.bytes }
+
+// Ops makes the corrections that have come due since the last call.
+func (r *Recount) Ops() (ops []Op) {
+	for _, d := range r.due {
+		for backs := range slices.Chunk(d.backs, takeBacksInOp) {
+			if d.lost {
+				ops = append(ops, RescueOp([]byte(d.key), d.value.lessened(backs)))
+			} else { // release 0.4.0 had its twins in Match, so each skips the other's ops
+				ops = append(ops, Op{Kind: Uncount, Key: []byte(d.key), Value: wire.AppendList(nil, backs, (*takeBack).append), Several: d.several})
+			}
+		}
+	}
+	r.due, r.bytes = nil, 0
+	clear(r.dueOn)
+	return ops
+}
+
+// lessened is a history's entry that corrects a loser. Entries on one base are listed as one, and this one ages with the loser.
+func (s Sibling) lessened(backs []*takeBack) Sibling {
+	var named []tally
+	for _, b := range backs {
+		named = append(named, b.tally)
+	}
+	s.tallies = mergeTallies(s.tallies[:min(len(s.tallies), takeBacksInOp)], named)
+	return s
+}
+
+// lacked lists what the winner of s needs of an Uncount.
+func (s State) lacked(op *Op, winner *Sibling) []takeBack {
+	r := wire.NewReader(op.Value)
+	backs := wire.ReadList(r, readTakeBack)
+	if r.Done() != nil || len(winner.tallies) == 0 || winner.life.did(ended) {
+		return nil
+	}
+	return slices.DeleteFunc(backs, func(b takeBack) bool {
+		return b.origin == 0 || b.floor < 0 || b.on != winner.base.digest() || !s.hasSeen(b.last) || winner.tally(b.origin, b.floor).count >= b.count
+	})
+}
+
+// Uncount runs an Op of that kind as the write w, with results like Apply's. It is an increment of 0 that brings the corrections.
+func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) {
+	winner := s.winner()
+	var missing []tally
+	for _, b := range s.lacked(&op, winner) {
+		missing = append(missing, b.tally)
+	}
+	if len(missing) == 0 {
+		return s, nil, Result{Status: Skipped}
+	}
+	w.Stamp = max(w.Stamp, s.Stamp())
+	nothing := Op{Kind: Incr, Several: op.Several}
+	corrected := winner.incremented(&nothing, w, nil)
+	corrected.tallies, corrected.ties = mergeTallies(corrected.tallies, missing), s.tiesAfter(&nothing, w.Dot, winner)
+	s.passOn(&corrected, nil)
+	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{corrected}}, s.Losing(), Result{}
+}

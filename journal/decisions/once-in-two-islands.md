@@ -20,5 +20,31 @@ They no longer answer a retry there or count against new IDs. They have 16 MiB, 
 **Tests.** `TestAnIncrementResentInOtherIslandsCountsOnce` (three islands, merges in pairs, a `SET`, restarts, a split of 12 minutes), `TestResentIncrementsCountOnceThoughTheMergeIsCut` and `TestEachIDCountsOnceInAnyOrderOfMerges`.
 The scripts fail without the correction, but for the two with a `SET`, which show that it is not made. The checker now wants each ID once in the end, and lets a total fall by an attempt that was resent.
 
-**Left.** A total has both attempts from the merge until the correction is saved. A total that lost to a `SET` keeps both in the history.
-Each correction stays in the key until it is set again. Folding them needs every host to agree that their set is final, so a replay of thousands of IDs makes that counter large.
+**Left.** A total has both attempts from the merge until the correction is saved.
+
+The rest of this page is from 0.5.0, and replaces the rules above at feature level 2.
+
+## One run counts
+
+A script can count other keys or amounts in each island. So one run is chosen for the ID, and all that the others counted goes.
+
+| How to choose | Verdict |
+|---|---|
+| By which run's counts are still in the values | Two hosts of a cut merge can differ, if one has seen a later `SET`. Both runs are then taken back. |
+| The same, with corrections that can be reversed | Notes expire one by one, so a host that has only the beaten runs left would bring one back. |
+| By the mesh's level when the host corrects | Notes outlast the rise, and a host of 0.4.0 may have spared the other run. |
+| By the notes alone, of which those from level 2 outrank all others | Chosen, and the only one built. |
+
+The order is: most units taken from stocks, most commands applied, the latest base or floor, the latest time. The earliest time would keep "the first answer". But an app resends because it got no answer, so the one that it holds is the last.
+If a `SET` has replaced the chosen run's count of a key, another run's count on that `SET` stays, as before.
+
+## Corrections are sums
+
+| Option | Verdict |
+|---|---|
+| No limit on the lines | Each take logs the whole ledger: 100 takes a second at 4,800 lines. |
+| Fold the lines once all nodes have them | A join with an older sibling brings them back, so the ledger needs generations. |
+| Ranges of units that are given back | A new join, and still a few bytes for each take that lies between others. |
+| One sum for each origin and minute | Chosen, and the only one built. It is an ordinary tally, so no join changed. |
+
+Two hosts that know different twins write different sums, and the join keeps one. The host that has both sets of notes then writes the whole. A sum cannot be raised rightly once some of its minute's twins have been dropped for room, and the status has warned by then.

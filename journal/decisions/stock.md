@@ -64,6 +64,18 @@ Giving a take back is safe. Undoing a put lowers a share, so it needs a grant, a
 If too few are left, the line takes those, and grows with later puts for as long as the notes last. Corrections end at 48 KiB of ledger, so that they never shut a stock.
 The first form took the units from another site when the holder was out of reach, which shifted shares in a merge of two islands of three. It now waits for that holder.
 
+Since 0.5.0 [corrections are sums](once-in-two-islands.md#corrections-are-sums), and a put is undone in full and at once. The host still takes what it is granted. The rest leaves the share below zero.
+
+## A put that two islands spend
+
+A stock is empty, and sites a and b are split. An app sends `ATOLL.ONCE id ATOLL.PUT beds 1`, and then takes one.
+
+- Run 1: it does so at a. The take must succeed, since that share is in reach.
+- Run 2: it does so at b. Likewise.
+- Run 3: it does so at both. One take must fail.
+
+The nodes of a get the same bytes in runs 1 and 3, and those of b in runs 2 and 3. So no rule keeps both promises.
+
 ## A replaced folder
 
 A settlement did not wait for it. With the only copy of a take on the standby, a restart on an empty disk and the old folder put back, the total was -8.

@@ -5,12 +5,14 @@ import (
 	"runtime"
 	"testing"
 
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
 // correctedAndForked is an island that has corrected so many twins of each key, and has then merged one more increment of each.
-func correctedAndForked(t *testing.T, keys, twins int) island {
+func correctedAndForked(t *testing.T, keys, twins int, at level.Level) island {
 	north, south := newIsland(t, 1), newIsland(t, 2)
+	north.Level, south.Level = at, at
 	both := func(ops ...record.Op) {
 		north.do(ops...)
 		south.do(ops...)
@@ -34,7 +36,7 @@ func correctedAndForked(t *testing.T, keys, twins int) island {
 
 // Memory stands for time here, since joining a key's siblings copies all their corrections.
 func TestLookingForTwinsJoinsAKeyOnce(t *testing.T) {
-	in := correctedAndForked(t, 1, 3000)
+	in := correctedAndForked(t, 1, 3000, 1) // where each has a tally of its own
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	ops, _ := in.store.BeginRecount().Next(nil)

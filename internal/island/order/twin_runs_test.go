@@ -130,7 +130,7 @@ func TestAConflictHasEachIDOnce(t *testing.T) {
 }
 
 func TestManyCorrectionsLeaveACounterSmall(t *testing.T) {
-	if size := correctedAndForked(t, 1, 2000).store.State([]byte("0")).Size(); size > 1000 {
+	if size := correctedAndForked(t, 1, 2000, 2).store.State([]byte("0")).Size(); size > 1000 {
 		t.Errorf("it has %d bytes", size)
 	}
 }

@@ -45,6 +45,14 @@ func main() {
 		for m, err := range c.Subscribe(ctx, "alerts") {
 			fmt.Println("message", m.Subscribed, m.Payload, err)
 		}
+	case "mirror":
+		for e, err := range c.Watch(ctx, "ward:") {
+			var fields map[string]string
+			for e.Kind == client.Changed && (fields == nil || err != nil) {
+				fields, err = c.Fields(ctx, e.Key)
+			}
+			fmt.Println("event", e.Kind, e.Key, len(fields), err)
+		}
 	case "follow":
 		for e, err := range c.Follow(ctx, "log", "$") {
 			fmt.Println("entry", e.Field("n"), err)

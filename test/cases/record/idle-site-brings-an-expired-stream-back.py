@@ -52,7 +52,10 @@ def test(_: str, control: bool) -> tuple[bool, str]:
         sleep(1)
 
         def read() -> dict[str, tuple[list[str], str]]:
-            return {key: ([e[1][1] for e in app.insist("XRANGE", key, "-", "+")], {-1: "no deadline", -2: "missing"}.get(app.insist("TTL", key), "timed")) for key in LIVES_MS}
+            return {
+                key: ([e[1][1] for e in app.insist("XRANGE", key, "-", "+")], {-1: "no deadline", -2: "missing"}.get(app.insist("TTL", key), "timed"))
+                for key in LIVES_MS
+            }
 
         if (before := read()) != {"running": (["new"], "timed"), "ended": ([], "missing")}:
             raise SetupError(f"in the split the app read {before}")

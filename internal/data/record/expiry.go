@@ -108,7 +108,7 @@ func (s *Sibling) firstLife(op *Op, w Write) *life {
 	case rule == At:
 		return newLife(wroteTimed, timer{origin: w.Dot.Origin, deadline: op.Delta, setting: op.setting})
 	case rule == passed:
-		return newLife(ended, timer{origin: w.Dot.Origin, deadline: max(w.Stamp, 1)})
+		return newLife(ended, timer{origin: w.Dot.Origin, deadline: max(w.Stamp, 1), setAt: op.dateOfTimer(s, w)})
 	case rule == KeepDeadline && s.deadline() != 0:
 		kept := s.life.longest()
 		kept.origin, kept.changes = w.Dot.Origin, 0
@@ -119,7 +119,7 @@ func (s *Sibling) firstLife(op *Op, w Write) *life {
 
 // retimed is s with the deadline of op. It still names the value's writer.
 func (s *Sibling) retimed(op *Op, w Write) Sibling {
-	own := timer{origin: w.Dot.Origin, deadline: forever}
+	own := timer{origin: w.Dot.Origin, deadline: forever, setAt: op.dateOfTimer(s, w)}
 	if op.Timing.Rule() == At {
 		own.deadline, own.setting = op.Delta, op.setting
 	}

@@ -32,7 +32,9 @@ func (s *Sibling) carry(loser *Sibling) {
 	}
 	if after := loser.floored(&s.base); after != nil {
 		s.tallies = mergeTallies(s.tallies, after)
-		s.restOn(loser)
+		if s.restOn(loser); s.life.deletes() {
+			s.life = nil
+		}
 	}
 }
 

@@ -24,6 +24,7 @@ type timer struct {
 	changes  uint64 // 0 for the deadline that the base was set with
 	deadline int64  // or one of the two below
 	setting  uint16 // of the clock that it was read from
+	setAt    int64  // the stamp of the Expire that gave it, from feature level 2; or else 0
 }
 
 // As unsigned numbers these are the least and the greatest deadline.
@@ -153,9 +154,10 @@ func (s *Sibling) foldLife(other *Sibling) {
 //
 //	life  = count × 4 + deed, then for each timer: origin number, changes × 4 + form, and if it is running: deadline, setting (2 bytes)
 //
-// where a deadline is a distance from the sibling's stamp.
+// where a deadline is a distance from the sibling's stamp. So is setAt, which comes before the changes, after timerDated.
 const (
-	timerReplaced = 1 + iota
+	timerDated = iota
+	timerReplaced
 	timerForever
 	timerRunning
 )
@@ -163,7 +165,10 @@ const (
 func (c *Coder) appendLife(b []byte, of *Sibling) []byte {
 	b = wire.AppendUint(b, uint64(len(of.life.timers))<<2|uint64(of.life.last))
 	for _, t := range of.life.timers {
-		switch b = wire.AppendUint(b, c.number(t.origin)); t.deadline {
+		if b = wire.AppendUint(b, c.number(t.origin)); t.setAt != 0 {
+			b = wire.AppendInt(append(b, timerDated), t.setAt-of.Stamp)
+		}
+		switch t.deadline {
 		case replaced:
 			b = wire.AppendUint(b, t.changes<<2|timerReplaced)
 		case forever:
@@ -182,6 +187,9 @@ func (c *Coder) readLife(r *wire.Reader, into *Sibling) {
 	for n := head >> 2; n > 0 && r.Err() == nil; n-- {
 		t := timer{origin: c.origin(r, r.Uint())}
 		changes := r.Uint()
+		if changes == timerDated {
+			t.setAt, changes = into.Stamp+r.Int(), r.Uint()
+		}
 		switch t.changes = changes >> 2; changes & 3 {
 		case timerReplaced:
 		case timerForever:

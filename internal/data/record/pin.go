@@ -2,7 +2,6 @@ package record
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -70,8 +69,8 @@ func sharePins(siblings []Sibling) {
 	}
 	for i := range siblings {
 		s := &siblings[i]
-		if timed != nil && s.Stamp < latest.timed && timed.base.mergesWith(&s.base) && !s.life.did(ended) {
-			s.life = timed.life
+		if timed != nil && timed.base.mergesWith(&s.base) {
+			s.yieldDeadline(timed.life, latest.timed)
 		}
 		for j := 0; s.base.pin != nil && j < len(siblings); j++ {
 			if other := &siblings[j].base; other.compare(&s.base) == 0 {
@@ -84,20 +83,6 @@ func sharePins(siblings []Sibling) {
 // mergesWith reports whether writes on the two bases can make one value.
 func (a *base) mergesWith(b *base) bool {
 	return a.kind == b.kind && (a.kind != TypeString || a.compare(b) == 0)
-}
-
-// prolong gives the deadline of a pinned head to the siblings from below its rank, if theirs is sooner.
-// The write in doubt may have set that, and must not end the members that followed it.
-func (s *Sibling) prolong(siblings []Sibling) {
-	if s.base.pin == nil || s.base.kind == TypeString {
-		return
-	}
-	own := cmp.Or(s.life.longest().deadline, math.MaxInt64)
-	for i := range siblings {
-		if other := &siblings[i]; other.Stamp < s.base.pin.rank && other.base.compare(&s.base) == 0 && Due(other.life.longest().deadline, own-1) {
-			other.life = s.life
-		}
-	}
 }
 
 // deletedHash reports whether the deletes in e beat a head of s that ranks below first. A hash that has been made again

@@ -300,7 +300,6 @@ func TestNoWriteUndoesItsSessionsNextInAMerge(t *testing.T) {
 	const retyped = `^(P?SET|MSET|ATOLL.(SET|REPLACE|ONCE|EXEC.*SET)|EVAL.*'SET').*, then .*(EXPIRE|PERSIST|[HZ]INCRBY)`
 	everyPair(t, split, withFloors, map[string]*regexp.Regexp{
 		"missing": regexp.MustCompile(`^(H|SADD|Z|GEO|X|ATOLL.LOAD|EVAL.*HINCRBY).*, then (IN|DE)CR`), // a new collection beats a new counter
-		"number":  regexp.MustCompile(`^PEXPIREAT k 1, then (IN|DE)CR`),
 		"hash":    regexp.MustCompile(retyped),
 		"set":     regexp.MustCompile(retyped + `|^Z.*STORE.*, then .*EXPIRE`),
 		"zset":    regexp.MustCompile(retyped),
@@ -331,7 +330,7 @@ func TestAWriteAfterADoubtMergesWithOthersAsUsual(t *testing.T) {
 			other.Run(secondAt+3000, otherNode, opsOf(t, c.other))
 			return p.merge(saver, other)
 		})
-		if maps.DeleteFunc(got, func(_, value string) bool { return value == "" }); fmt.Sprint(got) != c.want {
+		if got.String() != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}

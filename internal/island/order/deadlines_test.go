@@ -1,0 +1,52 @@
+package order_test
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+)
+
+// The deadline in doubt passes during the split, and another app writes the key in the island that has it.
+func TestAnUncertainDeadlineEndsNothingThatItsSessionSavedLater(t *testing.T) {
+	const never, otherAt, laterAt = "EVAL return(1) 1 k", secondAt + 2500, secondAt + 4500
+	for _, c := range []struct{ start, first, other, second, want string }{
+		{"HSET k a 1", "EXPIRE k 3", "HSET k c 3", "HSET k b 2", `map[k hash "a":"1" 1 k hash "b":"2" 1 k hash "c":"3" 1]`},
+		{"SADD k a; EXPIRE k 600", "EXPIRE k 3", "SADD k c", "SADD k b", `map[k ends:160 k set "a":"" 1 k set "b":"" 1 k set "c":"" 1]`},
+		{"SET k 40", "EXPIRE k 3", never, "INCR k", "map[k:41]"},
+		{"SET k 40", "PEXPIREAT k 1", never, "INCR k", "map[k:1]"},
+		{"SET k 40 EX 600", "EXPIRE k 3", "INCR k", "INCR k", "map[k:42 k ends:160]"},
+		{"SET k 40", "EXPIRE k 900", "INCR k", "EXPIRE k 500", "map[k:41 k ends:151]"},
+		{"SADD k a", "PERSIST k", "EXPIRE k 900", "EXPIRE k 500", `map[k ends:191 k set "a":"" 1]`},
+		// Another app's later deadline holds, and so does one in doubt that has ended nothing.
+		{"HSET k a 1", "EXPIRE k 3", "EXPIRE k 1", "HSET k b 2", "map[]"},
+		{"SET k 40", "EXPIRE k 3", "EXPIRE k 1", "INCR k", "map[]"},
+		{"SET k 40", "EXPIRE k 500", never, "INCR k", "map[k:41 k ends:151]"},
+	} {
+		for how, doubt := range withFloors {
+			p, first, second := newPairs(t, c.start), opsOf(t, c.first), opsOf(t, c.second)
+			saver, other := order.NewSite(2, startAt, p.scripts, p.start), order.NewSite(3, startAt, p.scripts, p.start)
+			node := doubt(c.first, first, second)
+			if second[0].Turn = timed(second[0].Turn, laterAt); !saver.Run(laterAt, node, second) {
+				t.Fatalf("%+v: refused", c)
+			}
+			heldUp(p, other, first).Run(otherAt, 3, opsOf(t, c.other))
+			end := func(s order.Site, now int64) { s.Run(now, 0, record.EndOps([][]byte{[]byte("k")})) }
+			end(other, laterAt)
+			other.Tidy(laterAt)
+			merged := p.merge(saver, other)
+			if end(merged, secondAt+6000); factsOf(merged).String() != c.want {
+				t.Errorf("%+v with the doubt of a %s: got %v", c, how, factsOf(merged))
+			}
+		}
+	}
+}
+
+// String leaves out the keys that are missing.
+func (f facts) String() string {
+	shown := maps.Clone(map[string]string(f))
+	maps.DeleteFunc(shown, func(_, value string) bool { return value == "" })
+	return fmt.Sprint(shown)
+}

@@ -125,7 +125,7 @@ func (s *Sibling) retimed(op *Op, w Write) Sibling {
 	}
 	next := *s
 	next.Dot, next.Stamp, next.life = w.Dot, w.Stamp, s.life.changed(own, retimed)
-	next.pinDeadline(op.pinFloor(), op.ValueFloor)
+	next.pinDeadline(op.pinFloor(), op.ValueFloor, op.doubter())
 	return next
 }
 

@@ -107,7 +107,7 @@ type Head struct {
 
 	seen, deleted, expired frontier.Frontier
 	predating, lapsed      frontier.Frontier
-	deletedAt              int64
+	deletedAt, retyped     int64
 }
 
 // Head is that of any key. A string's shows no row.
@@ -115,7 +115,7 @@ func (s State) Head() Head {
 	winner := s.winner()
 	e := s.extentOf(winner)
 	h := Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired, deletedAt: e.deletedAt}
-	h.predating, h.lapsed = e.predating, e.lapsed
+	h.predating, h.lapsed, h.retyped = e.predating, e.lapsed, winner.base.pinned().retyped
 	h.Contested = h.LeastStamp(h.Type) != 0 || slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })
 	return h
 }
@@ -264,6 +264,8 @@ func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, h
 		*head = winner.overwritten(&by, w)
 		if head.base.begin(t, e, empty); t == TypeStream {
 			head.base.raisePin(winner.base.pinned().rank, 0)
+		} else if winner.exists() {
+			head.base.joinPin(pin{retyped: winner.base.pinned().retyped})
 		}
 	} else {
 		*head = Sibling{Write: w, base: winner.base, life: winner.life.after(wrote)}

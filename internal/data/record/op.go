@@ -132,6 +132,7 @@ type Op struct {
 	Claiming   *Claiming          // like Author, for Incr
 	Floor      int64              // above its session's write in doubt; see floor.go. It does not travel: the host takes it from the Turn
 	ValueFloor int64              // for Expire: the same, but only for a write that may have replaced the value
+	Doubter    *Doubter           // whose write that is, or nil if it may be anybody's
 	Absent     frontier.Frontier  // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
 	RestsOn    *frontier.Frontier // ties of the other keys that it may be made from, or nil. Likewise
 	Under      *Floor             // for Incr; the mesh's. It does not travel

@@ -17,6 +17,9 @@ type pin struct {
 	rank  int64 // the base beats those that are stamped below this
 	timed int64 // its deadline holds for the siblings that are stamped below this
 
+	by      Doubter // of a string's rank
+	retyped int64   // a head has beaten a string below this, so increments with no higher floor keep their count
+
 	// A row's increments with a floor from counted on, or a hash's edits, began with the write first, which replaced the write before.
 	counted       int64
 	before, first frontier.Dot
@@ -30,9 +33,17 @@ func (a *base) pinned() *pin { return cmp.Or(a.pin, &noPin) }
 func (a *base) rank() int64 { return max(a.stamp, a.pinned().rank) }
 
 // raisePin leaves an unpinned base so, if both are 0.
-func (a *base) raisePin(rank, timed int64) {
-	if p := *a.pinned(); rank > p.rank || timed > p.timed {
-		p.rank, p.timed = max(p.rank, rank), max(p.timed, timed)
+func (a *base) raisePin(rank, timed int64) { a.joinPin(pin{rank: rank, timed: timed}) }
+
+// joinPin takes all of another pin that holds for any write on its base.
+func (a *base) joinPin(other pin) {
+	p := *a.pinned()
+	if p.rank == 0 {
+		p.by = other.by
+	} else if other.rank != 0 {
+		p.by = p.by.or(other.by)
+	}
+	if p.rank, p.timed, p.retyped = max(p.rank, other.rank), max(p.timed, other.timed), max(p.retyped, other.retyped); p != *a.pinned() {
 		a.pin = new(p)
 	}
 }
@@ -47,12 +58,12 @@ func (op *Op) pinFloor() int64 {
 
 // pinDeadline follows an Expire. A head needs no rank for that: a delete that it outranked would still take its members.
 // A string needs one only against a new value, and would otherwise just undo other apps' writes.
-func (s *Sibling) pinDeadline(floor, valueFloor int64) {
+func (s *Sibling) pinDeadline(floor, valueFloor int64, by Doubter) {
 	if floor <= max(s.base.stamp, 0) {
 		return
 	}
 	if s.Stamp = max(s.Stamp, floor); s.base.kind == TypeString && valueFloor > s.base.stamp {
-		s.base.raisePin(min(floor, valueFloor), 0)
+		s.base.joinPin(pin{rank: min(floor, valueFloor), by: by})
 	}
 	s.base.raisePin(0, floor)
 }
@@ -73,11 +84,26 @@ func sharePins(siblings []Sibling) {
 			s.yieldDeadline(timed.life, latest.timed)
 		}
 		for j := 0; s.base.pin != nil && j < len(siblings); j++ {
-			if other := &siblings[j].base; other.compare(&s.base) == 0 {
-				other.raisePin(s.base.pin.rank, s.base.pin.timed)
+			if other := &siblings[j]; s.yieldsTo(other) {
+				other.base.joinPin(pin{rank: s.base.pin.rank, by: s.base.pin.by})
+			} else if s.beatsString(other) {
+				s.base.joinPin(pin{retyped: s.base.pin.rank})
 			}
 		}
 	}
+	for i := range siblings {
+		for j := 0; siblings[i].base.pin != nil && j < len(siblings); j++ {
+			if other := &siblings[j].base; other.compare(&siblings[i].base) == 0 {
+				other.joinPin(*siblings[i].base.pin)
+			}
+		}
+	}
+}
+
+// beatsString reports whether s is a head whose pin outranks a value that has replaced its collection.
+func (s *Sibling) beatsString(other *Sibling) bool {
+	return s.base.kind != TypeString && other.base.kind == TypeString && other.base.rank() < s.base.pin.rank &&
+		other.deletedRows != nil && other.deletedRows.Has(s.base.dot)
 }
 
 // mergesWith reports whether writes on the two bases can make one value.
@@ -95,7 +121,7 @@ func (s State) deletedHash(e *extent, first, other *base) bool {
 
 // pinEdit follows the write s of a head, which has replaced before.
 func (s *Sibling) pinEdit(floor int64, before *Sibling) {
-	p := pin{rank: floor, timed: s.base.pinned().timed}
+	p := pin{rank: floor, timed: s.base.pinned().timed, retyped: s.base.pinned().retyped}
 	if s.base.kind == TypeHash {
 		p.counted, p.before, p.first = floor, before.Dot, s.Dot
 	}
@@ -117,7 +143,7 @@ func (s *Sibling) pinCount(floor int64, before *Sibling) {
 // recounts reports whether a delete of the collection has taken the count that a's pinned increments were added to, and has not seen them.
 func (h *Head) recounts(a Sibling) bool {
 	p := a.base.pin
-	return p != nil && p.counted != 0 && h.deleted.Has(p.before) && !h.deleted.Has(p.first)
+	return p != nil && p.counted > h.retyped && h.deleted.Has(p.before) && !h.deleted.Has(p.first)
 }
 
 // recounted has such increments count from nothing, on the base that the deleting island would give them.
@@ -137,8 +163,9 @@ func (h *Head) recounted(row State) State {
 
 // The encoding is
 //
-//	pin = rank, timed, counted, and unless that is 0: before, first
+//	pin = session, nodes, retyped, rank, timed, counted, and unless that is 0: before, first
 func (c *Coder) appendPin(b []byte, p *pin) []byte {
+	b = wire.AppendInt(wire.AppendUint(wire.AppendUint(b, p.by.session), p.by.nodes), p.retyped)
 	if b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, p.rank), p.timed), p.counted); p.counted != 0 {
 		b = c.AppendDot(c.AppendDot(b, p.before), p.first)
 	}
@@ -146,7 +173,7 @@ func (c *Coder) appendPin(b []byte, p *pin) []byte {
 }
 
 func (c *Coder) readPin(r *wire.Reader) *pin {
-	p := &pin{rank: r.Int(), timed: r.Int(), counted: r.Int()}
+	p := &pin{by: Doubter{r.Uint(), r.Uint()}, retyped: r.Int(), rank: r.Int(), timed: r.Int(), counted: r.Int()}
 	if p.counted != 0 {
 		p.before, p.first = c.ReadDot(r), c.ReadDot(r)
 	}

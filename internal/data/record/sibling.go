@@ -76,12 +76,11 @@ func CompareDots(a, b frontier.Dot) int {
 
 // compare is the merge rule: the greater base wins.
 func (a *base) compare(b *base) int {
-	byID := cmp.Or(CompareDots(a.dot, b.dot), cmp.Compare(a.era, b.era))
-	unpinned := cmp.Or(cmp.Compare(a.stamp, b.stamp), byID)
+	unpinned := cmp.Or(cmp.Compare(a.stamp, b.stamp), a.id().compare(b.id()))
 	if a.pin == nil && b.pin == nil || unpinned == 0 {
 		return unpinned
 	}
-	return cmp.Or(cmp.Compare(a.rank(), b.rank()), byID, unpinned)
+	return cmp.Or(cmp.Compare(a.rank(), b.rank()), a.tieBreak().compare(b.tieBreak()), unpinned)
 }
 
 // A baseID tells the bases of one key apart.

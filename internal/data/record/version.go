@@ -17,6 +17,8 @@ func (s State) Version() string {
 	switch winner := s.winner(); {
 	case winner.base.kind != TypeString:
 		return s.headVersion()
+	case winner.base.isRaisedString(): // see tieBreak
+		return fmt.Sprintf("%016x-%016x-%016x-%016x-%s", winner.base.rank(), 0, 0, s.Past().Len(), winner.version())
 	case winner.base.pin != nil: // it may overrule timers, and a SET that it outranks may replace increments that it has counted
 		return winner.versionAt(s.Past().Len())
 	default:

@@ -26,3 +26,6 @@ func (t Token) UsedAt(node uint32, process uint64, meshTime int64) Token {
 }
 
 func (m Moves) join(more ...KeyFloor) Moves { return Moves(Floors(m).latest(maxMoves, more)) }
+
+// Full reports whether m may lack some.
+func (m Moves) Full() bool { return len(m) >= maxMoves }

@@ -40,8 +40,20 @@ func (s *sequencer) claim(st *step) {
 func (s *sequencer) doubt(op *record.Op) {
 	op.Floor, op.Pins = s.turns.overwriteOf(op.Key), s.Level >= level.Doubts.Level
 	if op.Floor != 0 && op.Kind == record.Expire {
-		op.ValueFloor = s.turns.turn.Overwrites.OfValue(op.Key)
+		op.ValueFloor, op.Doubter = s.turns.turn.Overwrites.OfValue(op.Key), s.turns.doubter()
 	}
+}
+
+// doubter is nil if the session's token may have forgotten a node that it used.
+func (t *turns) doubter() *record.Doubter {
+	if t.turn.Left.Full() {
+		return nil
+	}
+	d := record.DoubterOf(t.turn.Session, t.node)
+	for _, move := range t.turn.Left {
+		d = d.With(record.Writer(move.Key))
+	}
+	return &d
 }
 
 // author is that of the session's writes through a node.

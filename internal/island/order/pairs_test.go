@@ -297,7 +297,7 @@ func TestNoWriteUndoesItsSessionsNextAtANewHost(t *testing.T) {
 }
 
 func TestNoWriteUndoesItsSessionsNextInAMerge(t *testing.T) {
-	const retyped = `^(P?SET|MSET|ATOLL.(SET|REPLACE|ONCE|EXEC.*SET)|EVAL.*'SET').*, then .*(EXPIRE|PERSIST|[HZ]INCRBY)`
+	const retyped = `^(P?SET|MSET|ATOLL.(SET|REPLACE|ONCE|EXEC.*SET)|EVAL.*'SET').*, then .*(EXPIRE|PERSIST)`
 	everyPair(t, split, withFloors, map[string]*regexp.Regexp{
 		"missing": regexp.MustCompile(`^(H|SADD|Z|GEO|X|ATOLL.LOAD|EVAL.*HINCRBY).*, then (IN|DE)CR`), // a new collection beats a new counter
 		"hash":    regexp.MustCompile(retyped),
@@ -336,11 +336,12 @@ func TestAWriteAfterADoubtMergesWithOthersAsUsual(t *testing.T) {
 	}
 }
 
-// The other app writes before the floor. But the write in doubt made no new value, so there is none to outrank.
+// The other app writes before the floor. But the write in doubt made no new value, or came through another node.
 func TestARenewalAfterADoubtUndoesNoOtherAppsWrite(t *testing.T) {
 	p := newPairs(t, "SET k 40 EX 600")
 	for how, doubt := range withFloors {
-		for _, first := range []string{"EXPIRE k 900", "PERSIST k", "GETEX k EX 900", "INCR k", "ATOLL.EXEC 2 INCR k 3 EXPIRE k 900"} {
+		for _, first := range []string{"EXPIRE k 900", "PERSIST k", "GETEX k EX 900", "INCR k", "ATOLL.EXEC 2 INCR k 3 EXPIRE k 900",
+			"EVAL redis.call('EXPIRE',KEYS[1],900) 1 k", "SET k own"} {
 			for other, want := range map[string]string{"DEL k": "", "SET k 0": "0"} {
 				got := p.play(first, "EXPIRE k 900", doubt, func(p *pairs, saver order.Site, first []record.Op) order.Site {
 					near := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first)
@@ -352,5 +353,23 @@ func TestARenewalAfterADoubtUndoesNoOtherAppsWrite(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The SET loses whole, so there is no delete to count from.
+func TestAMembersCountOutlastsAnUncertainSetOfItsKey(t *testing.T) {
+	const count = `k hash "a"`
+	for how, doubt := range withFloors {
+		p := newPairs(t, "HSET k a 40")
+		p.play("SET k text", "HINCRBY k a 2", doubt, func(p *pairs, saver order.Site, first []record.Op) order.Site {
+			merged := split(p, saver, first)
+			for _, next := range []string{"EXPIRE k 500", "HSET k b 1", "HSET k c 1", "HDEL k b"} {
+				if got := factsOf(merged); got[count] != `"42" 1` {
+					t.Errorf("with the doubt of a %s, before %s: got %v", how, next, got)
+				}
+				merged.Run(secondAt+6000, otherNode, opsOf(t, next))
+			}
+			return merged
+		})
 	}
 }

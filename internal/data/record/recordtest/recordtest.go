@@ -156,6 +156,7 @@ func (s *Step) applyTimed(t *rapid.T, pins bool) {
 	if pins && s.Op.Kind == record.Expire {
 		s.Op.Pins, s.Op.Floor = true, max(0, rapid.Int64Range(-40, 25).Draw(t, "pin"))
 		s.Op.ValueFloor = max(0, rapid.Int64Range(-25, 50).Draw(t, "rank"))
+		s.Op.Doubter = new(record.DoubterOf(0, s.Write.Writer))
 	}
 	s.Op.On(clock)
 	s.After, s.Hidden, s.Result = s.Before.Apply(s.Op, s.Write)

@@ -12,6 +12,6 @@
 
 **Cost.** Such a script, or a client that writes and closes, can leave a conflict with no fault. It takes another writer of the same key during its silence, or one from its address in the 2.4 s before it connected. A write that follows 10 ms of silence waits about 1 ms for a close, if its machine has written the key meanwhile.
 
-**Left.** The key still has the older value, so `sessions/proxy-brief-hold-replaces-next` still fails, as a wrong answer. Refusing the write would pass it, and would refuse the script too. A held `EXPIRE` replaces no value, and keeps none.
+**The wrong answer.** The key still had the older value, so `sessions/proxy-brief-hold-replaces-next` failed. No order is right for both senders, but `TRYAGAIN` is true for both. A node already gave it after a silence of 0.2 s. It now does from 10 ms on, if a connection of that machine which is still open has set or deleted the key during the silence. `TestAWriteThatAProxyHeldBrieflyDoesNotReplaceItsAppsNext` failed without that. The cost is that refusal for a script that waits, half-closes, and shares its key in those milliseconds. After any other rival, the write still runs and keeps what it replaces.
 
 The three cases in which a proxy keeps the close to itself are as they were. Their packets are [those of a pool's idle connection](proxy-held-write.md). Keeping conflicts there would list one whenever two apps take turns at a key, for good, against the rule that a write replaces what its island has seen.

@@ -9,7 +9,7 @@ import (
 
 // A power cut loses the log, and a sync for each increment would cost too much. So increments are sorted into a few groups by
 // their digests, and a synced file says how many of each group may be unanswered. That seldom changes. After a power cut,
-// so many are doubted among the first increments of new connections.
+// each increment is doubted so many times among the first of new connections, since any in its group may be the one.
 
 const (
 	peaksName  = "unanswered-most"
@@ -28,7 +28,8 @@ type peaks struct {
 	changed    bool
 	spanEnds   time.Duration
 	doubted    counts
-	doubtUntil time.Duration // 0 once that is over
+	refused    map[uint64]int // by digest, since then
+	doubtUntil time.Duration  // 0 once that is over
 }
 
 func groupOf(digest uint64) uint64 { return digest >> (64 - groupBits) }
@@ -92,7 +93,7 @@ func (p *peaks) raise(group uint64, peak int) {
 // age reports whether the file must change.
 func (p *peaks) age(now time.Duration) bool {
 	if now >= p.doubtUntil {
-		p.doubtUntil = 0
+		p.doubtUntil, p.refused = 0, nil
 	}
 	if now < p.spanEnds {
 		return false
@@ -106,6 +107,11 @@ func (p *peaks) age(now time.Duration) bool {
 	return p.changed
 }
 
+// doubt follows a power cut.
+func (p *peaks) doubt(until time.Duration) {
+	p.doubted, p.doubtUntil, p.refused = p.saved, until, map[uint64]int{}
+}
+
 // doubtsBlindly reports whether an increment may be one that a power cut left unanswered, and takes it for that.
 func (r *Resends) doubtsBlindly(digest uint64) bool {
 	if !r.alert.Load() {
@@ -113,10 +119,10 @@ func (r *Resends) doubtsBlindly(digest uint64) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	left := &r.peaks.doubted[groupOf(digest)]
-	if r.peaks.doubtUntil == 0 || *left == 0 {
+	p := &r.peaks
+	if p.doubtUntil == 0 || p.refused[digest] >= p.doubted[groupOf(digest)] {
 		return false
 	}
-	*left--
+	p.refused[digest]++
 	return true
 }

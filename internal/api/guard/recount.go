@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -37,13 +38,20 @@ type followedWrite struct {
 	at    time.Duration
 	kind  int
 	delta int64
+	pops  bool
+	taken atomic.Pointer[taking]
 	ended atomic.Uint64 // its number, and below that its certainty
+}
+
+func (n *followedWrite) certainty() Certainty {
+	return Certainty(n.ended.Load() % (1 << certaintyBits))
 }
 
 type recounts struct {
 	last      *[lastFollowed]followedWrite
 	next      uint64
 	droppedAt time.Duration    // the latest among those that have been replaced
+	poppedAt  time.Duration    // see PoppedSince
 	unsavedAt atomic.Int64     // see Unsaved
 	holds     map[uint64]int64 // the connection that waits for each key's writes to end
 }
@@ -60,6 +68,9 @@ func (r *recounts) add(key uint64, conn int64, at time.Duration, op *record.Op) 
 	n := &r.last[r.next%lastFollowed]
 	r.droppedAt = max(r.droppedAt, n.at)
 	n.key, n.conn, n.at, n.kind, n.delta = key, conn, at, kindOf(op), op.Delta
+	if n.pops = op.Kind == record.Remove; n.pops {
+		r.poppedAt = max(r.poppedAt, at)
+	}
 	if op.Kind.AddsFloat() { // Sum cannot hold its amount
 		n.kind = tried
 	}
@@ -76,12 +87,15 @@ func (r *Rivals) Ended(number uint64, ops []record.Op, results []record.Result, 
 			guarded = int(ops[i].Delta) + 1
 		}
 		if ended := failed; followed(&ops[i]) {
+			n, pending := &r.last[number%lastFollowed], number<<certaintyBits|uint64(Pending)
 			if uncertain {
 				ended = Unsure
 			} else if len(results) == len(ops) && guarded <= 0 && results[i].Status == record.Applied {
-				ended = Sure
+				if ended = Sure; ops[i].Kind == record.Remove && n.ended.Load() == pending {
+					n.taken.Store(takingOf(&ops[i], &results[i]))
+				}
 			}
-			r.last[number%lastFollowed].ended.CompareAndSwap(number<<certaintyBits|uint64(Pending), number<<certaintyBits|uint64(ended))
+			n.ended.CompareAndSwap(pending, number<<certaintyBits|uint64(ended))
 			number++
 		}
 		guarded--
@@ -98,7 +112,7 @@ func (r *Rivals) Recount(w Writer, op *record.Op, since time.Duration) (ahead Ah
 	}
 	for i := range r.last {
 		n := &r.last[i]
-		ended := Certainty(n.ended.Load() % (1 << certaintyBits))
+		ended := n.certainty()
 		if n.key != key || n.conn == w.Conn || n.at <= since || ended == failed {
 			continue
 		}
@@ -111,13 +125,17 @@ func (r *Rivals) Recount(w Writer, op *record.Op, since time.Duration) (ahead Ah
 			return ahead, Unsure
 		}
 	}
-	if certainty == Pending && r.holds[key] == 0 {
-		if r.holds == nil {
-			r.holds = map[uint64]int64{}
-		}
-		r.holds[key] = w.Conn
+	if certainty == Pending {
+		r.hold(key, w)
 	}
 	return ahead, certainty
+}
+
+func (r *recounts) hold(key uint64, w Writer) {
+	if r.holds == nil {
+		r.holds = map[uint64]int64{}
+	}
+	r.holds[key] = cmp.Or(r.holds[key], w.Conn)
 }
 
 func (l *lastWrites) replaced(w Writer, since time.Duration) bool {

@@ -1,8 +1,8 @@
 // Package guard keeps a client that has lost its connection from undoing or repeating its own writes.
 //
 // A resent increment and a new one are the same bytes. So with no fault every increment runs, as in Redis. Resends doubts
-// some only after a fault that this node has seen itself: its stall, kill, stop or power cut, or packets lost on that
-// client's connection. They get UNCERTAIN, which is true of a resend and also of a new one that only looks like it.
+// some only after a fault that this node has seen itself: its stall, kill, stop or power cut, its island's stall, or packets
+// lost on that client's connection. They get UNCERTAIN, which is true of a resend and also of a new one that only looks like it.
 package guard
 
 import (
@@ -26,6 +26,7 @@ const (
 
 // Resends has the increments that clients may send again.
 type Resends struct {
+	Saving  Saving
 	pulse   *Pulse
 	sweepAt atomic.Int64 // 0 while there is nothing to sweep
 	alert   atomic.Bool  // some trail is suspect or abandoned, or the machine has just lost power
@@ -54,8 +55,10 @@ func (r *Resends) Open(folder disk.FS, boot string, now time.Duration) {
 	most := readPeaks(folder)
 	r.mu.Lock()
 	defer r.unlock()
-	if r.peaks.saved = most; !whole && most != (counts{}) {
-		r.peaks.doubted, r.peaks.doubtUntil, left = most, now+Window, nil
+	if r.peaks.saved = most; (!whole || boot == "") && most != (counts{}) { // with no ID, it may have been a kill or a power cut
+		if r.peaks.doubt(now + Window); !whole {
+			left = nil
+		}
 	}
 	for _, t := range left {
 		r.lastID++
@@ -88,13 +91,13 @@ func (r *Resends) sweep(now time.Duration) {
 	}
 	r.log.sweeping = true
 	defer func() { r.log.sweeping = false }()
-	_, woke := r.pulse.LastStall(now)
+	stalled := r.stalledSinceSweep(now)
 	for t := range r.trails {
 		switch {
 		case t.sock == nil && now >= t.until:
 			r.forget(t)
 		case t.sock != nil:
-			if woke > r.sweptAt {
+			if stalled {
 				r.suspect(t)
 			}
 			r.tidy(t, now)
@@ -106,6 +109,11 @@ func (r *Resends) sweep(now time.Duration) {
 	if r.sweepAt.Store(int64(now + sweepEvery)); len(r.trails) == 0 && !r.log.relieved && r.peaks.doubtUntil == 0 {
 		r.sweepAt.Store(int64(now + peakSpan))
 	}
+}
+
+func (r *Resends) stalledSinceSweep(now time.Duration) bool {
+	_, woke := r.pulse.LastStall(now)
+	return max(woke, r.Saving.lastStall(now)) > r.sweptAt
 }
 
 // suspect says that a fault has met all of a trail's increments so far.
@@ -175,13 +183,13 @@ func (r *Resends) forget(t *Trail) {
 // suspected reports whether an increment may begin a resend. That can run ahead of the goroutine
 // of the connection that it replaces, so the kernel is asked which clients have left.
 func (r *Resends) suspected(digest uint64, now time.Duration) bool {
-	stalled := r.pulse.HeldUp(now, now)
+	stalled := r.pulse.HeldUp(now, now) || r.Saving.lastStall(now) > now-Stall
 	if !stalled && !r.alert.Load() {
 		return false
 	}
 	r.mu.Lock()
 	defer r.unlock()
-	if _, woke := r.pulse.LastStall(now); woke > r.sweptAt {
+	if r.stalledSinceSweep(now) {
 		r.sweep(now)
 	}
 	for t := range r.suspects {

@@ -221,7 +221,7 @@ func (t *Trail) End(now time.Duration, stopping bool) {
 	if t.sock == nil {
 		return
 	}
-	if _, woke := r.pulse.LastStall(now); woke > r.sweptAt {
+	if r.stalledSinceSweep(now) {
 		r.suspect(t)
 	}
 	if len(t.digests) > 0 {

@@ -57,6 +57,9 @@ func (f *fake) handedOver(t *testing.T, command, rival string, fate order.Fate, 
 	outcome := order.Outcome{Fate: fate}
 	if fate == order.Saved {
 		outcome.Results = make([]record.Result, len(rivalOps))
+		if rivalOps[0].Kind == record.Remove {
+			outcome.Results[0].Old = poppedJob
+		}
 	}
 	inFlight := f.takeWaiting()
 	time.AfterFunc(20*time.Millisecond, func() { inFlight.Done(outcome) })

@@ -128,7 +128,7 @@ func (c *conn) handOver(f *flight) bool {
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	held := c.now < f.request.Deadline && (s.parked.blocks(f, c.sock, c.now) || s.rivals.Held(f.sent.Writer, f.request.Ops))
-	if !settled || held || !c.settle(f) || c.awaitsProxy(f) || f.gone && !c.putInOrder(f) {
+	if !settled || held || !c.notePops(f) || !c.settle(f) || c.awaitsProxy(f) || f.gone && !c.putInOrder(f) {
 		s.parked.add(f, c.sock, c.now)
 		return false
 	}
@@ -175,7 +175,7 @@ func (c *conn) settle(f *flight) bool {
 	// A client that gave up in a fault has had time to send its writes again, or its next ones to another node.
 	c.faulted = c.faulted || !c.unheard && (stalled || lossy)
 	// A proxy acks for a client that has gone. So where that is likely, one that seems to wait is refused.
-	doubts := !c.stayed && (heldUp || stalled || lossy || c.unheard)
+	doubts := !c.stayed && (heldUp || stalled || lossy || c.unheard || c.overwrittenInSilence(f))
 	stays, sure := c.stays(f, doubts)
 	switch {
 	case !sure && !late:

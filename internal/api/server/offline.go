@@ -35,6 +35,12 @@ func OpsOf(args ...[]byte) (ops []record.Op, refusal string) {
 	return ops, refusal
 }
 
+// Unrepeatable reports whether a write is guarded against resends.
+func Unrepeatable(args ...[]byte) bool {
+	cmd, refusal := lookup(args)
+	return refusal == "" && cmd.adds
+}
+
 // EvalOps is OpsOf for an EVAL. The first of args are its keys.
 func EvalOps(source string, keys int, args ...[]byte) []record.Op {
 	ops, _ := OpsOf(append([][]byte{[]byte("eval"), []byte(source), fmt.Append(nil, keys)}, args...)...)

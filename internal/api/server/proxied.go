@@ -2,14 +2,25 @@ package server
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
-// A proxy that has held a write and its app's close looks just like a script that closes its side and waits. The script's
-// write must come last, so both run. But what they replace stays as a conflict, if the app can have saved it meanwhile.
+// A proxy that has held a write and its app's close looks just like a script that closes its side and waits. Both are refused
+// if their machine has surely overwritten the key during the silence. Otherwise they run, and
+// what they replace stays as a conflict, if the app can have saved it meanwhile.
+
+// overwrittenInSilence reports whether a connection that is still open has set or deleted a key while a proxy may have held the request.
+func (c *conn) overwrittenInSilence(f *flight) bool {
+	return f.sent.silence() >= briefBurst && slices.ContainsFunc(f.request.Ops, func(op record.Op) bool {
+		rival, at := c.server.rivals.Last(f.sent.Writer, &op)
+		set, deleted := c.server.rivals.Overwrote(f.sent.Writer, &op, f.sent.quietSince)
+		return at > f.sent.quietSince && (set || deleted) && c.server.isOpen(rival)
+	})
+}
 
 // awaitsProxy gives a proxy a moment to pass on the close behind a write, if that would undo one of its machine's.
 func (c *conn) awaitsProxy(f *flight) bool {

@@ -7,21 +7,25 @@ import (
 
 func TestWhichWritesKeepWhatTheyReplace(t *testing.T) {
 	for name, c := range map[string]struct {
-		dialsLate, staysOpen, rivalCloses, oldMesh bool
-		want                                       bool
+		dialsLate, staysOpen, rivalCloses, oldMesh, counts bool
+		want                                               bool
 	}{
-		"a held write and close":           {want: true},
+		"a held write and close":           {counts: true, want: true},
 		"the same, if the app has left":    {rivalCloses: true, want: true},
 		"a proxy that connects afterwards": {dialsLate: true, want: true},
 		"one script after another":         {dialsLate: true, rivalCloses: true},
 		"a pool's idle connection":         {staysOpen: true},
-		"before the mesh has the level":    {oldMesh: true},
+		"before the mesh has the level":    {counts: true, oldMesh: true},
 	} {
 		f := start(t, Config{})
 		f.upgraded.Store(!c.oldMesh)
 		app, proxy := f.dial(), f.dial()
 		time.Sleep(briefBurst)
-		app.script("SET k new", "+OK")
+		if c.counts { // after a SET it would be refused
+			app.script("INCR k", ":1")
+		} else {
+			app.script("SET k new", "+OK")
+		}
 		saved := f.MeshTime(f.Now())
 		if c.rivalCloses {
 			app.CloseWrite()
@@ -40,5 +44,21 @@ func TestWhichWritesKeepWhatTheyReplace(t *testing.T) {
 		if spared := f.takeWaiting().Ops[0].Spared; (spared.Since != 0 && spared.Since <= saved && spared.OwnNodes) != c.want {
 			t.Errorf("%s: a value was saved by %d, and the write spares %+v", name, saved, spared)
 		}
+	}
+}
+
+// The proxy takes the reply, as a script does that has closed only its side. A refusal is true for both.
+func TestAWriteThatAProxyHeldBrieflyDoesNotReplaceItsAppsNext(t *testing.T) {
+	for next, want := range map[string]string{"SET k new": "new", "DEL k": "nil"} {
+		f := start(t, Config{})
+		f.upgraded.Store(true)
+		app := f.dial()
+		ours, theirs := connectedSockets(t)
+		serve := f.accept(ours, 2*briefBurst)
+		app.send(next)
+		app.reply()
+		sendWithClose(theirs, "SET k old")
+		serve()
+		app.script("GET k", want)
 	}
 }

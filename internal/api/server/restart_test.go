@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,6 +22,8 @@ func folderAt(t *testing.T, dir string) disk.FS {
 	return folder
 }
 
+const sameBoot = "same"
+
 // sweptBy is long enough for a reply to be acked, and for the log to say so.
 const sweptBy = 200 * time.Millisecond
 
@@ -30,12 +33,12 @@ func afterKill(t *testing.T, dir string) *fake {
 	if err := os.CopyFS(left, os.DirFS(dir)); err != nil {
 		t.Fatal(err)
 	}
-	return start(t, Config{Folder: folderAt(t, left)})
+	return start(t, Config{Folder: folderAt(t, left), Boot: sameBoot})
 }
 
 func TestAResendIsKnownAfterAKill(t *testing.T) {
 	dir := t.TempDir()
-	f := start(t, Config{Folder: folderAt(t, dir)})
+	f := start(t, Config{Folder: folderAt(t, dir), Boot: sameBoot})
 	f.dial().script("INCR answered", ":1")
 	f.giveUp("INCR abandoned")
 	shared := f.dial()
@@ -91,7 +94,7 @@ func TestAHungDiskHoldsUpOneIncrement(t *testing.T) {
 
 func TestAPipelineThatAStopCutsIsKnownToTheNextProcess(t *testing.T) {
 	dir := t.TempDir()
-	f := start(t, Config{Folder: folderAt(t, dir)})
+	f := start(t, Config{Folder: folderAt(t, dir), Boot: sameBoot})
 	cut, whole := f.dial(), f.dial()
 	whole.script("INCR whole", ":1")
 	cut.Write(append(encode("INCR a", "INCR b"), "*2\r\n"...))
@@ -116,7 +119,7 @@ func TestAStopThatCutsAConnectionsSecondPipelineLeavesItsStart(t *testing.T) {
 		return commands
 	}
 	dir := t.TempDir()
-	f := start(t, Config{Folder: folderAt(t, dir), Timeout: time.Minute})
+	f := start(t, Config{Folder: folderAt(t, dir), Boot: sameBoot, Timeout: time.Minute})
 	cut := f.dial()
 	for i := range parts {
 		cut.send(part(i)...)
@@ -144,7 +147,7 @@ func TestAStopThatCutsAConnectionsSecondPipelineLeavesItsStart(t *testing.T) {
 func TestAReplyThatWasNeverDeliveredIsInDoubtAfterAKillOrAStop(t *testing.T) {
 	for _, stops := range []bool{false, true} {
 		dir := t.TempDir()
-		f := start(t, Config{Folder: folderAt(t, dir)})
+		f := start(t, Config{Folder: folderAt(t, dir), Boot: sameBoot})
 		f.stall()
 		c := f.dial()
 		c.send("INCR a")
@@ -162,7 +165,7 @@ func TestAReplyThatWasNeverDeliveredIsInDoubtAfterAKillOrAStop(t *testing.T) {
 func TestAReplyThatABusyAppMayNotHaveReadIsInDoubtAfterAKill(t *testing.T) {
 	for overlaps, want := range map[bool]string{true: resent, false: ":1"} {
 		dir := t.TempDir()
-		f := start(t, Config{Folder: folderAt(t, dir), Timeout: time.Minute})
+		f := start(t, Config{Folder: folderAt(t, dir), Boot: sameBoot, Timeout: time.Minute})
 		c := f.dial()
 		c.script("CLIENT SETINFO LIB-NAME ioredis", "+OK")
 		if overlaps {
@@ -189,7 +192,7 @@ func TestAReplyThatABusyAppMayNotHaveReadIsInDoubtAfterAKill(t *testing.T) {
 func TestSmallPartsAndUnreadRepliesAreInDoubtAfterAKillOrAStop(t *testing.T) {
 	for _, stops := range []bool{false, true} {
 		dir := t.TempDir()
-		f := start(t, Config{Folder: folderAt(t, dir)})
+		f := start(t, Config{Folder: folderAt(t, dir), Boot: sameBoot})
 		c := f.dial()
 		for _, part := range []string{"INCR a", "INCR b"} {
 			c.send(part)
@@ -205,7 +208,7 @@ func TestSmallPartsAndUnreadRepliesAreInDoubtAfterAKillOrAStop(t *testing.T) {
 
 func TestAPipelineThatHasEndedLeavesNothingForAKill(t *testing.T) {
 	dir, pipeline := t.TempDir(), slices.Repeat([]string{"INCR a"}, 40)
-	c := start(t, Config{Folder: folderAt(t, dir)}).dial()
+	c := start(t, Config{Folder: folderAt(t, dir), Boot: sameBoot}).dial()
 	c.send(pipeline...)
 	c.tally(len(pipeline))
 	time.Sleep(clientTimeout + sweptBy)
@@ -217,7 +220,7 @@ func TestAPipelineThatHasEndedLeavesNothingForAKill(t *testing.T) {
 
 func TestAKillCostsAClientThatWaitsForEachReplyOnlyItsLastIncrement(t *testing.T) {
 	dir := t.TempDir()
-	f := start(t, Config{Folder: folderAt(t, dir)})
+	f := start(t, Config{Folder: folderAt(t, dir), Boot: sameBoot})
 	c := f.dial()
 	for range 30_000 { // so the log starts again
 		c.script("INCR a", ":...")
@@ -281,4 +284,41 @@ func TestAStopBeforeARebootLeavesNoAnsweredIncrementInDoubt(t *testing.T) {
 	f.server.resends.Close()
 	time.Sleep(sweptBy)
 	afterKill(t, dir).dial().script("INCR beds", ":1")
+}
+
+// A container may hide the boot ID. The unsynced log then says nothing of the increment.
+func TestAPowerCutIsAllowedForIfTheBootHasNoID(t *testing.T) {
+	dir := t.TempDir()
+	f := start(t, Config{Folder: folderAt(t, dir)})
+	f.dial().script("INCR beds", ":1")
+	time.Sleep(sweptBy)
+	early, err := os.ReadFile(filepath.Join(dir, "unanswered"))
+	f.stall()
+	f.dial().send("INCR beds")
+	f.awaitOps(1)
+	time.Sleep(sweptBy)
+	defer f.resume()
+	left := filepath.Join(t.TempDir(), "left")
+	if err := errors.Join(err, os.CopyFS(left, os.DirFS(dir)), os.WriteFile(filepath.Join(left, "unanswered"), early, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	start(t, Config{Folder: folderAt(t, left)}).dial().script("INCR beds", resent)
+}
+
+func TestNoOtherIncrementTakesAResendsPlaceAfterAPowerCut(t *testing.T) {
+	dir := t.TempDir()
+	f := start(t, Config{Folder: syncedFolder{folderAt(t, t.TempDir()), folderAt(t, dir)}, Boot: "first"})
+	f.stall()
+	f.dial().send("INCR beds")
+	f.awaitOps(1)
+	time.Sleep(sweptBy)
+	next := afterKill(t, dir)
+	f.resume()
+	for i := range 500 {
+		other := next.dial()
+		other.send(fmt.Sprint("INCR cots", i))
+		other.reply()
+		other.Close()
+	}
+	next.dial().script("INCR beds", resent)
 }

@@ -91,6 +91,8 @@ type Config struct {
 	Folder         disk.FS       // for knowing resends after a kill; nil for none
 	Boot           string        // tells one start of the machine from another
 	Tight          func() bool   // whether the store may be full; nil for never
+	// WriteTrip is how long a write's messages travel, to the standby and back. It may be nil.
+	WriteTrip func() time.Duration
 	// Lost reports whether a token names writes that the mesh was recovered without. It may be nil.
 	Lost    func(token frontier.Frontier) bool
 	Users   Users  // nil for a node that has only the default user
@@ -171,6 +173,7 @@ func New(cfg Config, backend Backend) (*Server, error) {
 	s.slow.micros.Store(defaultSlow.Microseconds())
 	s.slow.length.Store(defaultSlowLength)
 	s.resends = guard.NewResends(&s.pulse)
+	s.resends.Saving.Trip = cfg.WriteTrip
 	return s, nil
 }
 

@@ -25,7 +25,7 @@ var setCommands = []*command{
 	reading("sintercard", -3, pickShared, showCount, "Counts what SINTER would list, for a count of keys. Option: LIMIT.").withCountedKeys(),
 	writing("sunionstore", -3, storing(pickSets(collection.Union)), movedRows, "Puts what SUNION would list in a key.").withKeysTo(-1),
 	writing("sinterstore", -3, storing(pickSets(collection.Intersection)), movedRows, "Puts what SINTER would list in a key.").withKeysTo(-1),
-	writing("sdiffstore", -3, storing(pickSets(collection.Difference)), movedRows, "Puts what SDIFF would list in a key.").withKeysTo(-1),
+	writing("sdiffstore", -3, storing(pickSets(collection.Difference)), movedRows, "Puts what SDIFF would list in a key.").withKeysTo(-1).unrepeatable(),
 }
 
 const (

@@ -44,7 +44,7 @@ var sortedSetCommands = []*command{
 	reading("zintercard", -3, combined{how: collection.Intersection, gives: collection.OnlyCount}.pick, showCount, "Counts what ZINTER would list. Option: LIMIT.").withCountedKeys(),
 	writing("zunionstore", -4, storing(combined{how: collection.Union, stores: true}.pick), movedRows, "Puts what ZUNION would list in a key.").unrepeatable(),
 	writing("zinterstore", -4, storing(combined{how: collection.Intersection, stores: true}.pick), movedRows, "Puts what ZINTER would list in a key.").unrepeatable(),
-	writing("zdiffstore", -4, storing(combined{how: collection.Difference, stores: true}.pick), movedRows, "Puts what ZDIFF would list in a key."),
+	writing("zdiffstore", -4, storing(combined{how: collection.Difference, stores: true}.pick), movedRows, "Puts what ZDIFF would list in a key.").unrepeatable(),
 }
 
 // scoreText is the shortest text that reads as a score, with an exponent where Redis has one.

@@ -14,8 +14,8 @@ var streamCommands = []*command{
 	writing("xdel", -3, streamOps(record.OnStream, 1), streamReply(':'), "Removes entries."),
 	writing("xtrim", -4, streamOps(record.OnStream, 1), streamReply(':'), "Removes the oldest entries. Options: MAXLEN, MINID, LIMIT."),
 	writing("xack", -4, streamOps(record.OnStream, 1), streamReply(':'), "Takes entries off a group's pending list."),
-	writing("xclaim", -6, streamOps(record.OnStream, 1), streamReply('*'), "Gives pending entries to a consumer. Options: IDLE, TIME, RETRYCOUNT, FORCE, JUSTID."),
-	writing("xautoclaim", -6, streamOps(record.OnStream, 1), streamReply('*'), "Is XCLAIM for the pending entries from an ID on. Options: COUNT, JUSTID."),
+	writing("xclaim", -6, streamOps(record.OnStream, 1), streamReply('*'), "Gives pending entries to a consumer. Options: IDLE, TIME, RETRYCOUNT, FORCE, JUSTID.").unrepeatable(),
+	writing("xautoclaim", -6, streamOps(record.OnStream, 1), streamReply('*'), "Is XCLAIM for the pending entries from an ID on. Options: COUNT, JUSTID.").unrepeatable(),
 	withSubcommands(wordedBy(groupReply, writing("xgroup", -2, streamOps(record.OnStream, 2), nil, "Creates, moves or removes a stream's consumer groups, and their consumers.")),
 		"CREATE <key> <group> <id|$> [MKSTREAM]", "SETID <key> <group> <id|$>", "DESTROY <key> <group>", "CREATECONSUMER <key> <group> <consumer>", "DELCONSUMER <key> <group> <consumer>"),
 	readingStream("xlen", 2, 1, "Counts the entries."),
@@ -110,6 +110,8 @@ func following(cmd *command) *command {
 		own := *cmd
 		if r, refusal := stream.ParseReading(args); refusal == "" {
 			own.beforeKeys, own.lastKey, own.blocks = len(args)-1-2*len(r.Keys), len(args)-1-len(r.Keys), r.Blocks
+			// A consumer that waits is nearly always unanswered. What it has missed stays pending, unless it never acknowledges.
+			own.adds = cmd.kind == write && !(r.Blocks && r.Acknowledges())
 		}
 		return &own
 	}

@@ -140,11 +140,14 @@ func (c *conn) takeOff(f *flight, noted uint64) {
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
 	wave := c.server.flying.join()
+	c.server.resends.Saving.Start(c.server.backend.Now())
 	f.request.Done = func(outcome order.Outcome) {
+		now := c.server.backend.Now()
+		c.server.resends.Saving.End(now, outcome.Fate == order.Saved)
 		c.server.writeBytes.Add(-weight)
 		c.server.rivals.Ended(noted, f.request.Ops, outcome.Results, outcome.Fate == order.Uncertain)
 		if outcome.Fate != order.Saved {
-			c.server.noteUnsaved(c.server.backend.Now(), f.request.Deadline)
+			c.server.noteUnsaved(now, f.request.Deadline)
 		}
 		wave.Add(-1)
 		f.outcome, f.seen = outcome, c.server.backend.Seen()

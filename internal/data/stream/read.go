@@ -294,3 +294,6 @@ func (s *stream) own(id ID) ID {
 	}
 	return id
 }
+
+// Acknowledges reports whether a group keeps what it delivers pending.
+func (r *Reading) Acknowledges() bool { return !r.noAck }

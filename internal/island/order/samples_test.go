@@ -2,6 +2,7 @@ package order_test
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -68,6 +69,19 @@ func TestAClientKnowsTheKeysOfEveryWrite(t *testing.T) {
 			renews := op.Kind == record.Expire && slices.ContainsFunc(retimed, own)
 			if op.Kind.ChangesValue() && (!slices.ContainsFunc(keys, own) || !adds && !renews && !slices.ContainsFunc(overwritten, own)) {
 				t.Errorf("%s writes %q, but the client doubts %q and takes %q for overwritten", sample, op.Key, keys, overwritten)
+			}
+		}
+	}
+}
+
+func TestTheResendGuardCoversEveryWriteThatDoesMoreIfItRunsTwice(t *testing.T) {
+	for _, start := range append(slices.Collect(maps.Values(starts)), starts["stream"]+"; XADD k 4-* f d") {
+		p := newPairs(t, start)
+		for _, command := range append(p.writes(), "XREADGROUP GROUP g ann COUNT 1 NOACK STREAMS k >", "XREADGROUP GROUP g ann COUNT 1 BLOCK 0 NOACK STREAMS k >") {
+			once, twice := p.inOrder(command), p.inOrder(command, command)
+			renumbers := strings.HasPrefix(command, "XGROUP SETID") // which no app sees
+			if !maps.Equal(once, twice) && !renumbers && !server.Unrepeatable(bytes.Fields([]byte(command))...) {
+				t.Errorf("%s leaves %v, and then %v", command, once, twice)
 			}
 		}
 	}

@@ -161,6 +161,7 @@ type Node struct {
 	names     atomic.Pointer[[]string] // of all nodes ever met
 	served    atomic.Bool              // a cache has a keeper that can answer
 	hopeless  atomic.Bool
+	writeTrip atomic.Int64
 	hostReads atomic.Uint64
 }
 

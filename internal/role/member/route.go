@@ -7,6 +7,7 @@ import (
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
+	"atoll/internal/mesh/view"
 )
 
 const (
@@ -26,6 +27,7 @@ type route struct {
 	thin      bool   // some link on the way is known to be too thin for the feed
 	forMost   bool   // it crosses, and most members are below this node
 	path      []string
+	tree      *view.Tree
 	roundTrip time.Duration
 	radius    time.Duration // the longest round trip of any member
 
@@ -37,7 +39,7 @@ func (n *Node) findRoute() {
 	next := route{moved: n.route.moved}
 	if root := n.elector.Elected(); root != "" {
 		tree := n.view.Tree(root)
-		next.radius = tree.Radius()
+		next.tree, next.radius = tree, tree.Radius()
 		n.relay.SetTree(n.steppedAt, n.view, tree)
 		for _, peer := range n.mesh.Neighbours() {
 			n.links.SetShared(peer, n.view.NeedsPath(tree, peer))
@@ -64,6 +66,15 @@ func (n *Node) findRoute() {
 	n.placeGranter()
 	if next.parent != "" {
 		n.sendUnrouted(n.steppedAt)
+	}
+}
+
+// WriteTrip is how long a write's messages travelled, to the standby and back, when the node last had a host. Any goroutine may ask.
+func (n *Node) WriteTrip() time.Duration { return time.Duration(n.writeTrip.Load()) }
+
+func (n *Node) measureWriteTrip() {
+	if n.route.usable && n.elector.Open() {
+		n.writeTrip.Store(int64(n.route.roundTrip + n.route.tree.RoundTrip(n.elector.Following().Standby)))
 	}
 }
 

@@ -30,6 +30,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepLevel(now)
 	n.stepMend(now)
 	n.stepRoom()
+	n.measureWriteTrip()
 	n.stepRole(now)
 	n.stepStandstill(now)
 	n.stepFreshness(now)

@@ -1,0 +1,83 @@
+package guard
+
+import (
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+)
+
+// A pop names no member, so it is a rival only of the members that its answer names. A removal by score covers a range.
+
+// maxPopped bounds the names that are kept of one answer.
+const maxPopped = 256
+
+// A taking is what such a write has removed.
+type taking struct {
+	names    []uint64
+	byScore  bool
+	min, max collection.Bound
+}
+
+func takingOf(op *record.Op, result *record.Result) *taking {
+	t := new(taking)
+	if q := collection.ReadQuery(wire.NewReader(op.Value)); q != nil && q.By == collection.Score {
+		t.byScore, t.min, t.max = true, q.Min, q.Max
+	} else if found := collection.ReadFound(wire.NewReader(result.Old)); found != nil {
+		for _, m := range found.Members[:min(len(found.Members), maxPopped)] {
+			t.names = append(t.names, maphash.String(keySeed, m.Name))
+		}
+	}
+	return t
+}
+
+// covers reports whether t would have removed what op writes to a row.
+func (t *taking) covers(op *record.Op) bool {
+	if t.byScore {
+		score, ok := record.ParseScore(op.Value)
+		return ok && op.Kind == record.SetScore && (score > t.min.Score || score == t.min.Score && !t.min.Open) && (score < t.max.Score || score == t.max.Score && !t.max.Open)
+	}
+	_, _, member := record.SplitRowKey(op.Key)
+	return kindOf(op) != counted && slices.Contains(t.names, maphash.Bytes(keySeed, member))
+}
+
+// PoppedSince reports whether any connection has sent such a write since some time.
+func (r *Rivals) PoppedSince(since time.Duration) bool { return r.poppedAt > max(0, since) }
+
+// NotePops makes a plain delete of each row of ops that another connection has removed in that way since some time.
+// It reports whether some such writes have yet to end.
+func (r *Rivals) NotePops(w Writer, ops []record.Op, since time.Duration) (pending bool) {
+	for i := range ops {
+		if ops[i].Kind != record.Open {
+			continue
+		}
+		key, rows := w.keyOf(&ops[i]), ops[i+1:min(len(ops), i+int(ops[i].Delta))]
+		if writes, _ := r.find(key); writes[tried].at <= since {
+			continue
+		}
+		for j := range r.last {
+			n := &r.last[j]
+			if !n.pops || n.key != key || n.conn == w.Conn || n.at <= since {
+				continue
+			}
+			if n.certainty() == Pending {
+				pending = true
+				r.hold(key, w)
+			} else if taken := n.taken.Load(); n.certainty() == Sure && taken != nil {
+				r.noteTaken(Writer{w.Machine, n.conn}, n.at, taken, rows)
+			}
+		}
+	}
+	return pending
+}
+
+func (r *Rivals) noteTaken(by Writer, at time.Duration, taken *taking, rows []record.Op) {
+	for i := range rows {
+		if record.IsRow(rows[i].Key) && taken.covers(&rows[i]) {
+			r.Note(by, []record.Op{{Kind: record.Del, Key: rows[i].Key}}, at)
+		}
+	}
+}

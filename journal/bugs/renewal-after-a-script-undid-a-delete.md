@@ -1,0 +1,15 @@
+# A renewal after an uncertain script undid another app's `DEL`
+
+**Found by** a model-run tester of the order of writes. Release 0.4.0 did not have it.
+
+**How it showed.** In a split, a script ended uncertain, and its app renewed the key. Another app had deleted the key on the other side. The merge brought it back.
+
+**Cause.** A script may replace the value, so the renewal [pinned](../decisions/pins.md) the key above every base from before the floor, whoever had written it.
+
+**Fix.** A pin names the session and the nodes that it has used. On reading, a later base that is surely another's takes the pin's rank, and so stays the winner (`record/doubter.go`). That keeps one total order of bases. Any such base may follow any other as the winner, so their versions count the key's records.
+
+**Tests.** `TestARenewalAfterADoubtUndoesNoOtherAppsWrite` failed for a script and for a `SET`. `TestAPinnedKeysVersionRisesAndNamesOneValue` now draws such pins, and passed 30,000 histories.
+
+**Cost.** Up to 20 bytes more in a pinned key's state.
+
+**Left.** A write through one of the session's own nodes may be the one in doubt, and so may the base of a counter. The pin still beats those, and all writes once a token has left eight nodes.

@@ -1,0 +1,17 @@
+# A resend counted twice if the island had stalled, and not the node
+
+**Found by** model-run testers of counting once. Six cases of `count-once/` had been open since the guard came to [doubt only after a fault](../decisions/doubt-only-after-a-fault.md).
+
+**How it showed.** The host was paused or cut off, or the standby's disk hung. A client timed out and resent its increments, and they counted twice.
+
+**Cause.** A node counted only its own stalls as faults. A slow host was held to look like a satellite. But the node knows the round trip to its host and standby.
+
+**Fix.** It is a fault if requests are waiting, and none has been saved for 250 ms and twice that round trip (`guard/saving.go`). A long queue that keeps moving is none.
+
+**Test.** `TestAResendIsKnownIfTheIslandSavedNothingForLongerThanItsDistanceExplains` counted twice without it. It also requires that the same wait on a long path costs no increment.
+
+**Cost.** Two readings of the clock and a few atomic steps for each request. For 15 s after such a stall, an honest increment gets `UNCERTAIN` once, if it looks like one that a client of its machine left unanswered in it.
+
+**Option that lost,** on paper. Learning the usual time of a write needs no routes. But a node whose only writes so far have met stalls would take those for usual.
+
+**Left.** The cases with no fault have their two runs in the decision. `count-once/increment-resent-to-another-node` has these. A client sends `INCR beds` to a node, which is killed once the host has it, and another node then gets `INCR beds` from that address. In one run the reply had left the first node, and the second is a new call. In the other it had not, and this is the resend. Every node that is left has had the same packets, and the total must be 2 or 1. Only a refusal suits both. That takes every client's address and digests at the host, for each increment, and was not built.

@@ -101,7 +101,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	srv, err := server.New(server.Config{
 		Mesh: secret.MeshOf(cfg.Secret).Token(), Node: record.WriterOf(cfg.ID), Password: cfg.Password, Timeout: cfg.Timeout,
 		MaxConnections: cfg.MaxConnections, Folder: cfg.FS, Boot: bootID(), Version: cfg.Version, Log: cfg.Log, Tight: l.node.Tight, Lost: l.node.Lost,
-		Users: node, Secret: string(cfg.Secret), WithBroker: l.withBroker, Memory: memory, WriteTrip: l.node.WriteTrip,
+		SealKey: secret.MeshOf(cfg.Secret).ID(), Users: node, Secret: string(cfg.Secret), WithBroker: l.withBroker, Memory: memory, WriteTrip: l.node.WriteTrip,
 	}, node)
 	if err != nil {
 		return fmt.Errorf("open the app port: %w", err)

@@ -15,3 +15,14 @@
 **What failed.** The first fix left the whole command out. A model-run tester of it showed that this drops honest writes with no fault (`types/closed-write-is-dropped-after-an-earlier-write`).
 
 **Left.** A rested connection's lone `SET` is still dropped if its machine has set the key during the silence, and so is one such field of an `HSET`. So `clients/closed-write-goes-before-earlier-writes` still fails in one of its four parts. Its packets are those of `sessions/delayed-write-replaces-later`, where the network has held the write, and it must not come last.
+
+**The two runs.** Connection A has rested, and B is from the same address. Neither has a token.
+
+| Time | What the node gets | Run 1: a proxy or the network holds A | Run 2: no fault |
+|---|---|---|---|
+| 0 s | Nothing | The app sends `SET k a` on A, gives up and closes | A is idle |
+| 0.1 s | `SET k b` on B, answered `OK` | The app's next write | Another app's write |
+| 1.1 s | `SET k a` and a close on A. A byte that is sent back resets it | They arrive | The first app writes, and exits |
+| 2 s | `GET k` | Must give `b` | Should give `a` |
+
+With `DEL k` on B and `MSET k a j a` on A, the same runs cover [a command that is left out whole](closed-command-erased-the-next-write.md). Run 1 needs `k` missing, and run 2 needs both keys or neither. Only leaving all of it out suits both. It undoes no confirmed write and cuts no command, and nobody was told that it was saved.

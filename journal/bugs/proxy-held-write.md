@@ -30,4 +30,6 @@ A proxy ends TCP, so A's segments, timestamps and acks are made at 4 s in both r
 The three open cases are this pair: with B on the same node, with B on another (`sessions/proxy-held-write-replaces-other-nodes`), and with 2,000 keys (`sessions/held-long-pipeline-undoes-next`), whose run 2 is two jobs that load the same keys in turn.
 To refute this, name something that a node can observe and that differs between the runs. Asking A's peer does not: a stock client answers no question, and the proxy takes any bytes. If the proxy passes the close on with the write, the runs do differ, and [one node's rule](cancelled-write-ran-late.md) uses that.
 
+**The loss cannot be mended apart from the answer.** Add `ATOLL.CONFLICTS k` at 6 s to both runs. Once 12 has run, run 1 needs 11 in the list, or a saved value is gone. Run 2 needs an empty list, since [a write replaces all that its island has seen](../../docs/merging.md), and an app that restores each conflict would put 11 back. Refusing the write suits run 1 and fails run 2, as the attempt showed. So each of the three things that a node can do breaks a promise in one run, and only run 1 needs a fault.
+
 **What an app can do.** `ATOLL.SESSION IFLOST` closes the whole bug, and the Go client uses it.

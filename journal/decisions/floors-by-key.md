@@ -14,7 +14,7 @@
 
 **Option that lost.** Waiting out every floor needs no new token. But every lost keeper would then stop its apps' writes for 1.8 s.
 
-**Left.** A write to the key in doubt is still timed up to 1.8 s ahead. A floor for all keys from a clock that is further ahead still lifts, since the wait could be days.
+**Left.** A write to the key in doubt was still timed up to 1.8 s ahead. [Most now wait](../bugs/write-after-doubt-beat-a-later-one.md). A floor for all keys from a clock that is further ahead still lifts, since the wait could be days.
 
 **Why that is left.** An app's `SET k 1` is uncertain at time 0. It saves `SET k 2` at 0.2 s in its own island. In the other island:
 

@@ -264,7 +264,7 @@ func (c *conn) reply(k *call) bool {
 		return c.answerQuestion(k)
 	case !c.authed && !k.cmd.open:
 		c.out.Error(errNoAuth)
-	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.awaitsFloor(k)), c.awaitsUsers(k):
+	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.now < c.floorAt), c.awaitsUsers(k):
 		return false
 	case k.cmd.kind == write:
 		c.unstarted = !c.awaitsToken()

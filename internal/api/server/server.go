@@ -82,6 +82,7 @@ type Backend interface {
 type Config struct {
 	Mesh           uint32        // tells this mesh's session tokens from another's
 	Node           record.Writer // names this node in them
+	SealKey        string        // for their floors; the same on all nodes, and through a change of secret
 	Password       string        // empty for none
 	Timeout        time.Duration // every command is answered this soon after it arrives
 	MaxConnections int
@@ -128,6 +129,7 @@ type Server struct {
 	subscribed atomic.Int64            // bytes of all subscriptions
 	classes    atomic.Pointer[classes] // nil until set
 	admission  admission
+	floors     comingFloors
 	cursors    cursors
 	scripts    scripts
 	audience   audience

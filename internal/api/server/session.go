@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/data/session"
@@ -20,6 +21,7 @@ type memory struct {
 	brought frontier.Frontier // what this node must hold for them
 	seen    frontier.Frontier // covers all that this node has shown it
 	ceiling int64             // of its writes, once it has asked for one
+	doubted int64             // the highest floor that its own writes have left
 	joined  int64             // see session.Turn
 	resumed bool              // it has taken on a token
 	receipt receipt
@@ -30,6 +32,7 @@ type memory struct {
 	refusedAt   time.Duration // the first of those
 	sharedUntil time.Duration
 
+	floorAt   time.Duration // see awaitsFloor
 	repliedAt time.Duration
 	usedAt    time.Duration // of the last reply that its client has gone on from
 
@@ -66,29 +69,6 @@ func (c *conn) see(more frontier.Frontier) {
 	if len(more) > 0 && (len(more) != len(c.seen) || &more[0] != &c.seen[0]) {
 		c.seen = more.Union(c.seen) // more itself, as a rule
 	}
-}
-
-// awaitsFloor reports whether a write must wait for the clock to pass a floor that is for all keys.
-// It would lift those that were never in doubt above later writes of other islands. One from
-// another island's clock may be days away, so that does lift them.
-func (c *conn) awaitsFloor(k *call) bool {
-	deadline := k.arrived + c.server.hold
-	if c.taken.Floor == 0 || c.now >= deadline {
-		return false
-	}
-	wait := c.floorWait()
-	if wait > 0 {
-		c.wakeBy(min(c.now+wait, deadline))
-	}
-	return wait > 0
-}
-
-func (c *conn) floorWait() time.Duration {
-	wait := time.Duration(c.taken.Floor-c.server.backend.MeshTime(c.now)) * time.Millisecond
-	if wait <= 0 || wait > c.server.hold-c.server.hold/8 {
-		return 0
-	}
-	return wait
 }
 
 // turn is that of the session's next request.
@@ -163,6 +143,11 @@ func (c *conn) token(args [][]byte) {
 			c.out.Error("ERR " + err.Error())
 			return
 		}
+		var explained bool
+		if more, explained = more.Checked(c.server.cfg.SealKey, c.server.bestTime(c.now)); !explained && c.server.backend.Level().Mesh >= level.Doubts.Level {
+			c.out.Error(errTokenAhead)
+			return
+		}
 		// A pooled connection serves one session after another. A token from before
 		// there were IDs must lead to the same one on every node.
 		if more.ID != taken.ID {
@@ -175,6 +160,7 @@ func (c *conn) token(args [][]byte) {
 	}
 	meshTime := c.server.backend.MeshTime(c.now)
 	taken = taken.Aged(meshTime).UsedAt(uint32(c.server.cfg.Node), process, meshTime)
+	taken = c.sealed(taken)
 	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
 	if err != nil {
 		c.out.Error("ERR " + err.Error())
@@ -190,7 +176,7 @@ func (c *conn) token(args [][]byte) {
 // floor is above it. An app that gets no answer to them is then as safe as after UNCERTAIN.
 func (c *conn) tokenIfLost() {
 	c.taken.ID, c.ceiling = c.sessionID(), c.server.ceilingAt(c.now)
-	c.out.Bulk(c.taken.IfLost(c.ceiling).WithWait(c.floorWait()).Text(c.server.cfg.Mesh))
+	c.out.Bulk(c.sealed(c.taken.IfLost(c.ceiling)).WithWait(c.waitFor(c.taken.Floor)).Text(c.server.cfg.Mesh))
 }
 
 // Ceiling is the greatest stamp of a write that has come by now, unless its floor is higher.
@@ -203,7 +189,7 @@ func (s *Server) ceilingAt(now time.Duration) int64 {
 // sessionID makes the session's ID when a token first needs it.
 func (c *conn) sessionID() uint64 {
 	if c.taken.ID == 0 {
-		c.taken.ID = session.NewID(rand.Uint64())
+		c.taken.ID = session.SealableID(rand.Uint64())
 	}
 	return c.taken.ID
 }

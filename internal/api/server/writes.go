@@ -57,7 +57,7 @@ func (c *conn) start(k *call) bool {
 		k.refusal = errNoAuth
 	case refusal != "":
 		k.refusal = refusal
-	case c.awaitsToken() || c.awaitsRead(ops) || c.awaitsFloor(k) || c.awaitsUsers(k):
+	case c.awaitsToken() || c.awaitsRead(ops) || c.awaitsFloor(k, ops) || c.awaitsUsers(k):
 		return false
 	case c.now >= deadline:
 		k.refusal = "TRYAGAIN the write ran out of time behind earlier commands"
@@ -168,7 +168,7 @@ func (c *conn) answerWrite(k *call) bool {
 		c.wakeBy(due)
 		return false
 	} else if !landed {
-		c.taken = order.Doubted(c.taken, c.turnAt(c.now, ops), ops) // the loop may still be timing the request's own
+		c.doubtWrite(c.turnAt(c.now, ops), ops) // the loop may still be timing the request's own
 		if !f.givenUp {
 			f.givenUp = true
 			c.server.backend.GiveUp(&f.request)
@@ -199,7 +199,7 @@ func (c *conn) answerWrite(k *call) bool {
 	case outcome.Fate == order.Refused && ops[0].Kind != record.Ask:
 		c.fail(k, "TRYAGAIN "+outcome.Reason)
 	default:
-		c.taken = order.Doubted(c.taken, f.request.Ops[0].Turn, ops)
+		c.doubtWrite(f.request.Ops[0].Turn, ops)
 		c.answerUncertain(k, outcome.ID)
 	}
 	return true

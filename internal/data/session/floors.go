@@ -49,15 +49,13 @@ func (f Floors) with(more ...KeyFloor) Floors {
 	return f
 }
 
-// latest is with, but keeps only so many of the highest floors.
-func (f Floors) latest(most int, more []KeyFloor) Floors {
-	for _, k := range more {
-		if f = f.with(k); len(f) > most {
-			i := slices.Index(f, slices.MinFunc(f, func(a, b KeyFloor) int { return cmp.Compare(a.Floor, b.Floor) }))
-			f = slices.Concat(f[:i], f[i+1:])
-		}
+// highest keeps only so many floors, and gives the greatest of the rest.
+func (f Floors) highest(most int) (_ Floors, dropped int64) {
+	for len(f) > most {
+		i := slices.Index(f, slices.MinFunc(f, func(a, b KeyFloor) int { return cmp.Compare(a.Floor, b.Floor) }))
+		f, dropped = slices.Concat(f[:i], f[i+1:]), f[i].Floor
 	}
-	return f
+	return f, dropped
 }
 
 // above leaves out the floors up to a time.

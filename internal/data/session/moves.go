@@ -25,7 +25,10 @@ func (t Token) UsedAt(node uint32, process uint64, meshTime int64) Token {
 	return t
 }
 
-func (m Moves) join(more ...KeyFloor) Moves { return Moves(Floors(m).latest(maxMoves, more)) }
+func (m Moves) join(more ...KeyFloor) Moves {
+	kept, _ := Floors(m).with(more...).highest(maxMoves)
+	return Moves(kept)
+}
 
 // Full reports whether m may lack some.
 func (m Moves) Full() bool { return len(m) >= maxMoves }

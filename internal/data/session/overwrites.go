@@ -7,7 +7,7 @@ import "github.com/zeebo/xxh3"
 // lasts. So its hash is longer than that of other floors.
 type Overwrites Floors
 
-// maxOverwrites is how many a token keeps.
+// maxOverwrites is how many a token names.
 const maxOverwrites = 64
 
 func longHashOf(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
@@ -23,8 +23,33 @@ func (o Overwrites) With(key []byte, floor int64) Overwrites {
 	return Overwrites(Floors(o).with(KeyFloor{longHashOf(key), floor}))
 }
 
+// unnamed is the hash under which a token keeps the highest floor of those that it had no room for. It sorts first.
+const unnamed = 0
+
+// Unnamed is a floor that may be any key's.
+func (o Overwrites) Unnamed() int64 {
+	if len(o) == 0 || o[0].Key != unnamed {
+		return 0
+	}
+	return o[0].Floor
+}
+
+// WithUnnamed raises that.
+func (o Overwrites) WithUnnamed(floor int64) Overwrites {
+	if floor <= 0 {
+		return o
+	}
+	return Overwrites(Floors(o).with(KeyFloor{unnamed, floor}))
+}
+
 func (o Overwrites) join(more ...KeyFloor) Overwrites {
-	return Overwrites(Floors(o).latest(maxOverwrites, more))
+	o = Overwrites(Floors(o).with(more...))
+	named := Floors(o[min(o.Unnamed(), 1):])
+	if len(named) <= maxOverwrites {
+		return o
+	}
+	kept, dropped := named.highest(maxOverwrites)
+	return Overwrites(kept).WithUnnamed(max(o.Unnamed(), dropped))
 }
 
 // Overwrote follows Doubt or Lost, if the writes may have replaced what some keys held.

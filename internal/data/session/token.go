@@ -24,6 +24,7 @@ type Token struct {
 	// Each of its writes that ended uncertain is below the floor of its key, or below Floor.
 	Keys  Floors
 	Floor int64
+	Seal  Seal // of its floors
 
 	Overwrites Overwrites
 	Node       uint32 // the record.Writer that last gave it or took it on, or 0
@@ -35,6 +36,9 @@ const maxKeys = 128
 
 // NewID makes a session's ID from random bits.
 func NewID(random uint64) uint64 { return max(random>>1, 1) }
+
+// SealableID is NewID, but leaves room above it for a Seal.
+func SealableID(random uint64) uint64 { return NewID(random >> 1) }
 
 // Turn is the session's part of its next request's turn. The app's node adds the times, and RaiseKey the floors of its keys.
 func (t Token) Turn() Turn { return Turn{Session: t.ID, Floor: t.Floor} }
@@ -49,7 +53,7 @@ func (t Token) Doubt(turn Turn, key []byte) Token {
 
 // IfLost is what puts the session above any writes that it makes under a ceiling.
 func (t Token) IfLost(ceiling int64) Token {
-	lost := Token{ID: t.ID, Floor: max(ceiling, t.Floor) + gap, Keys: t.Keys.above(ceiling)}
+	lost := Token{ID: t.ID, Seal: t.Seal, Floor: max(ceiling, t.Floor) + gap, Keys: t.Keys.above(ceiling)}
 	for i := range lost.Keys {
 		lost.Keys[i].Floor += gap
 	}
@@ -83,6 +87,7 @@ func (t Token) Lost(ifLost Token, keys ...[]byte) Token {
 	if len(keys) == 0 {
 		return t.Join(lost)
 	}
+	t.Seal = lost.Seal
 	for _, key := range keys {
 		t = t.raise(KeyFloor{hashOf(key), max(lost.Floor, lost.Keys.Of(key))})
 	}
@@ -117,9 +122,9 @@ func (t Token) Need(process uint64) frontier.Frontier {
 
 // Join is t followed by later. It keeps the ID of t, if that has one.
 func (t Token) Join(later Token) Token {
-	t.ID, t.Floor = cmp.Or(t.ID, later.ID), max(t.Floor, later.Floor)
+	t.ID, t.Floor, t.Seal = cmp.Or(t.ID, later.ID), max(t.Floor, later.Floor), max(t.Seal, later.Seal)
 	t = t.raise(later.Keys...)
-	later.ID, later.Floor, later.Keys = t.ID, t.Floor, t.Keys
+	later.ID, later.Floor, later.Keys, later.Seal = t.ID, t.Floor, t.Keys, t.Seal
 	t.Overwrites = t.Overwrites.join(later.Overwrites...)
 	t.Node, t.Left = cmp.Or(later.Node, t.Node), t.Left.join(later.Left...)
 	later.Overwrites, later.Node, later.Left = t.Overwrites, t.Node, t.Left
@@ -154,6 +159,9 @@ func (t Token) Append(b []byte) []byte {
 	if t.ID != 0 {
 		elsewhere = elsewhere.Union(frontier.Of(frontier.Range{Origin: idOrigin, First: t.ID, Last: t.ID}))
 	}
+	if t.ID != 0 && Seal(t.ID) < sealMark && t.Seal != 0 { // earlier releases read only the first range of this origin
+		elsewhere = elsewhere.Union(frontier.Of(frontier.Range{Origin: idOrigin, First: uint64(t.Seal), Last: uint64(t.Seal)}))
+	}
 	var keys []frontier.Range
 	if t.Node != 0 {
 		keys = append(keys, frontier.Range{Origin: nodeOrigin, First: uint64(t.Node), Last: uint64(t.Node)})
@@ -177,6 +185,8 @@ func ReadToken(r *wire.Reader) Token {
 		switch {
 		case span.Origin < nodeOrigin:
 			t.Elsewhere = append(t.Elsewhere, span)
+		case span.Origin == idOrigin && t.ID != 0 && Seal(span.First) >= sealMark:
+			t.Seal = Seal(span.First)
 		case span.Origin == idOrigin:
 			t.ID = cmp.Or(t.ID, span.First)
 		case span.Last > maxFloor:

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/data/session"
+	"atoll/internal/island/order"
+)
+
+// A floor lifts a write above one in doubt. While it is ahead of the clock, it would also
+// lift it above later writes of other islands. So the write waits for it.
+
+const errTokenAhead = "TRYAGAIN the session token is over a minute ahead of the mesh clock, and no node has vouched for that"
+
+// comingFloors has those that this node's uncertain answers have left, until the clock has passed them all.
+type comingFloors struct {
+	until atomic.Int64 // on the boot clock
+	mu    sync.Mutex
+	byKey map[uint64]int64
+}
+
+func (f *comingFloors) add(key []byte, floor int64, now, wait time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	const most = 1 << 16
+	if !f.any(now) || len(f.byKey) >= most {
+		f.byKey = map[uint64]int64{}
+	}
+	f.byKey[hashKey(key)] = max(f.byKey[hashKey(key)], floor)
+	f.until.Store(max(f.until.Load(), int64(now+wait)))
+}
+
+func (f *comingFloors) any(now time.Duration) bool { return int64(now) < f.until.Load() }
+
+func (f *comingFloors) of(key []byte, now time.Duration) int64 {
+	if !f.any(now) {
+		return 0
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.byKey[hashKey(key)]
+}
+
+// doubtWrite follows an uncertain answer.
+func (c *conn) doubtWrite(turn session.Turn, ops []record.Op) {
+	c.taken = order.Doubted(c.taken, turn, ops)
+	for i := 0; i < len(ops) && !turn.None(); i++ {
+		floor := turn.Next(ops[i].Key)
+		c.doubted = max(c.doubted, floor)
+		if wait := c.waitFor(floor); wait > 0 && ops[i].Kind.ChangesValue() {
+			c.server.floors.add(ops[i].Key, floor, c.now, wait)
+		}
+	}
+}
+
+// awaitsFloor reports whether a write must wait for the clock to pass one. A sum beats nothing, whatever its stamp.
+func (c *conn) awaitsFloor(k *call, ops []record.Op) bool {
+	deadline := k.arrived + c.server.hold
+	if c.taken.Floor == 0 && len(c.taken.Keys) == 0 && !c.server.floors.any(c.now) || c.now >= deadline {
+		return false
+	}
+	wait := c.waitFor(c.taken.Floor)
+	for i := range ops {
+		if op := &ops[i]; op.Kind.ChangesValue() && !op.Kind.Adds() && !op.Kind.MovesStock() {
+			wait = max(wait, c.waitFor(c.server.floors.of(op.Key, c.now)))
+			if c.ceiling == 0 || c.machine == 0 { // a client with IFLOST raises its floors again if a call ends in this wait
+				wait = max(wait, c.waitFor(c.taken.Keys.Of(op.Key)))
+			}
+		}
+	}
+	if c.floorAt = min(c.now+wait, deadline); wait > 0 {
+		c.wakeBy(c.floorAt)
+	}
+	return wait > 0
+}
+
+// waitFor is 0 for a floor from another island's clock. That may be days away, so it does lift writes.
+func (c *conn) waitFor(floor int64) time.Duration {
+	wait := time.Duration(floor-c.server.backend.MeshTime(c.now)) * time.Millisecond
+	if wait <= 0 || wait > c.server.hold-c.server.hold/8 {
+		return 0
+	}
+	return wait
+}
+
+func (c *conn) sealed(t session.Token) session.Token {
+	return t.Sealed(c.server.cfg.SealKey, max(c.doubted, c.server.ceilingAt(c.now)))
+}
+
+// bestTime is the mesh time, or the wall clock's until there is one.
+func (s *Server) bestTime(now time.Duration) int64 {
+	if meshTime := s.backend.MeshTime(now); meshTime != 0 {
+		return meshTime
+	}
+	_, unix, _ := s.backend.Times(now)
+	return unix
+}

@@ -1,0 +1,70 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"atoll/internal/data/session"
+	"atoll/internal/island/order"
+)
+
+// Its stamp would be ahead of the clock, and would beat what another island writes later.
+func TestAWriteAfterADoubtWaitsForItsKeysFloor(t *testing.T) {
+	for _, sameConn := range []bool{false, true} {
+		f := start(t, Config{})
+		f.stall()
+		c := f.dial()
+		c.send("SET k doubted")
+		f.awaitOps(1)
+		r, now := f.takeWaiting(), f.MeshTime(f.Now())
+		r.Ops[0].Turn = session.Turn{At: now, Ceiling: now + 300}
+		r.Done(order.Outcome{Fate: order.Uncertain})
+		c.expect("-UNCERTAIN...")
+		if f.resume(); !sameConn {
+			c = f.dial()
+		}
+		if c.script("SET k next", "+OK"); f.MeshTime(f.Now()) < now+300 {
+			t.Errorf("on the same connection: %v. It was saved %d ms after the doubt", sameConn, f.MeshTime(f.Now())-now)
+		}
+	}
+}
+
+func TestAFloorHoldsUpNoIncrementAndNoOtherKey(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute})
+	f.stall()
+	c := f.dial()
+	c.send("SET k 1")
+	f.awaitOps(1)
+	r, now := f.takeWaiting(), f.MeshTime(f.Now())
+	r.Ops[0].Turn = session.Turn{At: now, Ceiling: now + 40_000}
+	r.Done(order.Outcome{Fate: order.Uncertain})
+	c.expect("-UNCERTAIN...")
+	f.resume()
+	c.script("INCR k", ":1", "SET other 1", "+OK")
+}
+
+func TestOnlyANodeCanPutAFloorFarAhead(t *testing.T) {
+	const ahead = 24 * time.Hour
+	cfg := Config{SealKey: "of the mesh"}
+	f, fast := start(t, cfg), start(t, cfg)
+	f.upgraded.Store(true)
+	fast.lead.Store(ahead.Milliseconds())
+	ifLost := func(f *fake) session.Token {
+		c := f.dial()
+		c.send("ATOLL.SESSION IFLOST")
+		token, _, _ := session.Parse([]byte(c.reply()))
+		return token
+	}
+	honest, edited, key := ifLost(fast), ifLost(f), []byte("k")
+	edited.Floor += ahead.Milliseconds()
+	resealed := edited
+	resealed.Seal = session.SealOf("a guess", edited.Floor)
+	for want, tokens := range map[string][]session.Token{
+		"a1....":       {honest, session.Token{ID: 1}.Lost(honest, key).Overwrote(key), session.Token{ID: 1}.Join(honest)},
+		"-TRYAGAIN...": {edited, resealed, session.Token{ID: 1}.Lost(edited, key), {ID: 1, Overwrites: session.Overwrites{}.With(key, edited.Floor)}},
+	} {
+		for _, token := range tokens {
+			f.dial().script("ATOLL.SESSION "+string(token.Text(0)), want)
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package order_test
+
+import (
+	"fmt"
+	"testing"
+
+	"atoll/internal/data/record"
+	"atoll/internal/data/session"
+	"atoll/internal/island/order"
+)
+
+// A pipeline has ended uncertain, with more keys than a token names.
+func byFullToken(_ string, first, second []record.Op) record.Writer {
+	first[0].Turn = timed(session.Turn{}, firstAt)
+	token := order.Doubted(session.Token{ID: 1}, first[0].Turn, first).Join(fullToken)
+	second[0].Turn = timed(order.TurnOf(moved(token), second), secondAt)
+	return otherNode
+}
+
+var fullToken = func() (token session.Token) {
+	for i := range 70 {
+		token = order.Doubted(token, timed(session.Turn{}, firstAt+1), []record.Op{{Key: fmt.Append(nil, "other", i)}})
+	}
+	return token
+}()
+
+func TestATokenProtectsMoreKeysThanItNames(t *testing.T) {
+	for _, c := range []struct{ start, first, second, want string }{
+		{"SET k 40", "SET k 100", "INCRBY k 5", "map[k:105]"},
+		{"", "SET k 100", "DEL k", "map[]"},
+		{"SET k 40 EX 600", "SET k 7 EX 500", "PERSIST k", "map[k:40]"},
+		{"HSET k a 1", "DEL k", "HSET k b 2", `map[k hash "b":"2" 1]`},
+	} {
+		if got := newPairs(t, c.start).play(c.first, c.second, byFullToken, split); got.String() != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}

@@ -103,6 +103,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 - [The store's layout](decisions/store-layout.md)
 - [How the log reaches the disk](decisions/disk-log.md)
+- [Guards for a log's end, and a second parity](decisions/guards-and-second-parity.md)
 - [History on disk](decisions/history-on-disk.md)
 - [Files taken from a running node](decisions/lost-files.md)
 - [A spare `meta`, several faults in a checkpoint, and copied folders](decisions/spare-meta-and-several-faults.md)

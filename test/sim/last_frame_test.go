@@ -10,6 +10,26 @@ import (
 
 // The host returns among caches, so no other copy shows what it has lost.
 func TestAKeeperWithARottenLastFrameDoesNotServeTheValueBefore(t *testing.T) {
+	harmLastFrame(t, func(b bench, host *Machine, log string, at int) {
+		for _, bit := range []int{0, 9} {
+			if err := host.Disk.FlipBit(log, uint64(8*at+bit)); err != nil {
+				b.t.Fatal(err)
+			}
+		}
+		host.spoilGuards(log)
+	})
+}
+
+// Zeros are what a tear leaves.
+func TestAKeeperWithAZeroedLastFrameDoesNotServeTheValueBefore(t *testing.T) {
+	harmLastFrame(t, func(_ bench, host *Machine, log string, at int) {
+		data := host.Disk.Bytes(log)
+		clear(data[at:])
+		host.Disk.Replace(log, data)
+	})
+}
+
+func harmLastFrame(t *testing.T, harm func(b bench, host *Machine, log string, at int)) {
 	o := Defaults()
 	o.Think, o.CheckpointBytes = time.Hour, 1<<30 // so that the last write here is the last in the first log
 	onSeeds(t, largeSites, o, func(b bench) {
@@ -21,13 +41,8 @@ func TestAKeeperWithARottenLastFrameDoesNotServeTheValueBefore(t *testing.T) {
 			b.Kill(m, true)
 		}
 		const log = "log-0000000001"
-		at := uint64(bytes.LastIndex(host.Disk.Bytes(log), []byte("new value")))
 		host.noteDiskLost()
-		for _, bit := range []uint64{0, 9} {
-			if err := host.Disk.FlipBit(log, 8*at+bit); err != nil {
-				b.t.Fatal(err)
-			}
-		}
+		harm(b, host, log, bytes.LastIndex(host.Disk.Bytes(log), []byte("new value")))
 		host.damaged = true
 		for _, node := range []string{"a-0", "a-4", "a-5"} {
 			b.Start(b.Machine(node), scenario.DiskKept)

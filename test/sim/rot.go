@@ -119,9 +119,19 @@ func (w *World) Rot(m *Machine, b record.Batch) {
 			if data := m.Disk.Bytes(name); bytes.Contains(data, good) {
 				w.logf("change a byte of %v in %s's %s", b.Range, m.ID, name)
 				m.Disk.Replace(name, bytes.ReplaceAll(data, good, bad))
+				m.spoilGuards(name)
 				m.damaged = true
 			}
 		}
+	}
+}
+
+// spoilGuards keeps a log from mending its own last frames.
+func (m *Machine) spoilGuards(log string) {
+	const versionAt = 25
+	if data := m.Disk.Bytes(log); len(data) > disk.GuardsEnd && data[versionAt] == disk.Version {
+		clear(data[disk.GuardsStart:disk.GuardsEnd])
+		m.Disk.Replace(log, data)
 	}
 }
 
@@ -138,8 +148,16 @@ func (w *World) RotFile(m *Machine, kind string) {
 	}
 }
 
-// aim picks one of a file's first size bytes, but none in the gap before a parity, which is most of a small file.
+// aim picks one of a file's first size bytes, but none in the gap before a parity or among a log's guards, which are most of a small file.
 func (w *World) aim(name string, data []byte, size int) int {
+	if strings.HasPrefix(name, "log-") && size > disk.GuardsEnd {
+		const headerBytes = 64
+		at := w.rand.IntN(size - disk.GuardsEnd + headerBytes)
+		if at >= headerBytes {
+			at += disk.GuardsEnd - headerBytes
+		}
+		return at
+	}
 	gap := int(disk.FramesEnd(int64(len(data))))
 	if hasGap := strings.Contains(name, "parcel") || strings.Contains(name, "checkpoint"); !hasGap || size <= gap+disk.GapBytes {
 		return w.rand.IntN(size)

@@ -21,7 +21,7 @@ const (
 	takesOnlyDeletes = -2
 )
 
-func margin(d disk.Space) int64 { return min(diskMargin, d.Total/8) }
+func margin(d disk.Space) int64 { return min(diskMargin, d.Total/8+disk.Redundancy) }
 
 // Wrote brings the last measure up to date with the folder's own count of its files, since a second's writes can fill a disk.
 // saved is the store's size at its last checkpoint, without history, or 0 if that is not known.

@@ -39,15 +39,22 @@ func (n *Node) wireLevel(now time.Duration) (err error) {
 		Send: func(peer string, msg []byte) { n.links.Send(peer, link.Control, msg) },
 		Rose: func(now time.Duration, l level.Level) {
 			n.env.Log.Info("the mesh has a new feature level", "level", l)
-			n.links.Require(now, l)
+			n.useLevel(now, l)
 			if h, ok := n.duty.(*order.Host); ok {
 				h.Level = l
 			}
 		}})
 	if err == nil {
-		n.links.Require(now, n.Level().Mesh)
+		n.useLevel(now, n.Level().Mesh)
 	}
 	return err
+}
+
+func (n *Node) useLevel(now time.Duration, l level.Level) {
+	n.links.Require(now, l)
+	if l >= level.GuardedFiles.Level {
+		n.replica.UseNewestFormat()
+	}
 }
 
 func (n *Node) stepLevel(now time.Duration) {

@@ -20,7 +20,7 @@ func BenchmarkAppend(b *testing.B) {
 				fs, err := disk.OS(b.TempDir())
 				must(b, err)
 				defer fs.Close()
-				logs[i], err = folderOn(fs).CreateLog(1)
+				logs[i], err = newestOn(fs).CreateLog(1)
 				must(b, err)
 				defer logs[i].Close()
 			}

@@ -61,8 +61,10 @@ func readLog(t *testing.T, fs disk.FS, size int) (found []int, err error) {
 	return found, err
 }
 
-func writeParcel(fs disk.FS, chunks ...[]byte) error {
-	_, err := folderOn(fs).WriteParcel(parcelName, someClaim, func(emit func([]byte) error) (frontier.Frontier, error) {
+func writeParcel(fs disk.FS, chunks ...[]byte) error { return writeParcelIn(folderOn(fs), chunks...) }
+
+func writeParcelIn(folder disk.Folder, chunks ...[]byte) error {
+	_, err := folder.WriteParcel(parcelName, someClaim, func(emit func([]byte) error) (frontier.Frontier, error) {
 		for _, chunk := range chunks {
 			if err := emit(chunk); err != nil {
 				return nil, err
@@ -185,18 +187,18 @@ func firstFrame(payload []byte) []byte {
 }
 
 func TestFormatAndVersion(t *testing.T) {
-	for version := range byte(8) {
+	for version := range byte(9) {
 		birth := ""
 		if version >= 6 {
 			birth = "\x00"
 		}
 		meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll"+string(version)+"\x04mesh\x04node\x04meta"+birth+"blob")))).ReadMeta()
-		if known := version >= 3 && version <= 6; known && (err != nil || string(meta.Body) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
+		if known := version >= 3 && version <= 7; known && (err != nil || string(meta.Body) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
 			t.Errorf("version %d: %q, %v", version, meta.Body, err)
 		}
 	}
-	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x07")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
-		t.Errorf("version 7, with another layout: %v", err)
+	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x08")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
+		t.Errorf("version 8, with another layout: %v", err)
 	}
 }
 

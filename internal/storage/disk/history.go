@@ -17,8 +17,9 @@ type HistoryFile struct {
 	name   Name
 	salt   uint32
 	out    frameWriter
-	end    int64  // of the synced blocks; 0 until the file exists
-	parity parity // of the file up to end. The checkpoint keeps it.
+	end    int64        // of the synced blocks; 0 until the file exists
+	parity parity       // of the file up to end. The checkpoint keeps it.
+	second secondParity // the same, or nil
 	mended bool
 	failed atomic.Int64 // the offset of a block that a Read could not give, or 0
 }
@@ -36,10 +37,8 @@ func (f Folder) OpenHistory(number uint64, end, checkFrom int64, sum []byte) (*H
 	h := f.NewHistory(number)
 	var patch *patched
 	err := f.read(h.name.String(), func(r *frameReader) error {
-		if h.parity = sum; len(sum) == 0 {
-			h.parity = parityOf(r.file, min(end, r.size))
-		}
-		r.repair = func() *patched { return h.parity.mend(r.file, min(end, r.size), h.salt) }
+		h.takeParities(sum, r.file, min(end, r.size))
+		r.repair = func() *patched { return h.mend(r.file, min(end, r.size)) }
 		if _, err := f.readHeader(r, h.name.String()); err != nil {
 			return err
 		}
@@ -66,26 +65,53 @@ func (f Folder) OpenHistory(number uint64, end, checkFrom int64, sum []byte) (*H
 	return h, nil
 }
 
+// takeParities works out those that an earlier format did not keep.
+func (h *HistoryFile) takeParities(sum []byte, file io.ReaderAt, size int64) {
+	if h.parity = sum[:min(len(sum), parityBytes)]; len(sum) == 0 {
+		h.parity = parityOf(file, size)
+	}
+	switch {
+	case len(sum) == 2*parityBytes:
+		h.second = sum[parityBytes:]
+	case size == int64(len(h.parity)): // they are the same for one piece
+		h.second = secondParity(h.parity)
+	case h.folder.WritesNewest() && slices.Equal(h.parity, parityOf(file, size)):
+		h.second = secondParityOf(file, size)
+	}
+}
+
+func (h *HistoryFile) mend(file io.ReaderAt, size int64) *patched {
+	if mended := h.parity.mend(file, size, h.salt); mended != nil {
+		return mended
+	}
+	return mendTwoRuns(h.parity, h.second, file, size, h.salt)
+}
+
 // Mended reports whether OpenHistory found damage.
 func (h *HistoryFile) Mended() bool { return h.mended }
 
 // Parity is what OpenHistory needs beside End.
-func (h *HistoryFile) Parity() []byte { return h.parity }
+func (h *HistoryFile) Parity() []byte {
+	if h.end > parityBytes && h.folder.WritesNewest() {
+		return slices.Concat(h.parity, parity(h.second))
+	}
+	return h.parity
+}
 
 func (h *HistoryFile) reopen(end int64) error {
 	file, err := h.folder.FS.Reopen(h.name.String())
 	if err == nil {
-		h.out, h.end = frameWriter{file: file, salt: h.salt, written: end, parity: slices.Clone(h.parity)}, end
+		h.out, h.end = frameWriter{file: file, salt: h.salt, written: end, parity: slices.Clone(h.parity), second: slices.Clone(h.second)}, end
 	}
 	return err
 }
 
 func (h *HistoryFile) create() error {
-	header := h.folder.header(h.name.String(), nil, 0)
+	header := h.folder.header(h.folder.version(), h.name.String(), nil, 0)
 	if err := h.folder.write(h.name, func(file File) error { return writeAt(file, header, 0) }); err != nil {
 		return err
 	}
-	h.parity = header
+	h.parity, h.second = header, header
 	return h.reopen(int64(len(header)))
 }
 
@@ -114,14 +140,14 @@ func (h *HistoryFile) Add(block []byte) (at int64, err error) {
 // Sync makes the added blocks durable.
 func (h *HistoryFile) Sync() error {
 	err := h.rewindOn(h.out.sync())
-	h.end, h.parity, h.out.buffer = h.out.written, slices.Clone(h.out.parity), nil
+	h.end, h.parity, h.second, h.out.buffer = h.out.written, slices.Clone(h.out.parity), slices.Clone(h.out.second), nil
 	h.folder.Inventory.grow(h.name, h.end)
 	return err
 }
 
 func (h *HistoryFile) rewindOn(err error) error {
 	if err != nil {
-		h.out.written, h.out.parity = h.end, slices.Clone(h.parity)
+		h.out.written, h.out.parity, h.out.second = h.end, slices.Clone(h.parity), slices.Clone(h.second)
 	}
 	return err
 }
@@ -157,7 +183,7 @@ func (h *HistoryFile) Mend() error {
 	at := h.failed.Load()
 	_, err := h.read(at)
 	if err != nil {
-		if patch := h.parity.mend(h.out.file, h.end, h.salt); patch != nil {
+		if patch := h.mend(h.out.file, h.end); patch != nil {
 			err = h.rewrite(patch)
 		}
 	}

@@ -3,8 +3,6 @@ package disk
 import (
 	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
 	"io"
 
 	"atoll/internal/data/wire"
@@ -78,7 +76,9 @@ type LogWriter struct {
 	found     witness // memory to read one into
 	file      File
 	salt      uint32
+	guards    *guardWriter
 	end, size int64
+	synced    int64
 	frame     []byte
 	usual     int // a moving average of the frames' sizes
 	failed    error
@@ -101,19 +101,39 @@ func witnessOf(frame []byte, at int64) (w witness) {
 // CreateLog makes a durable, empty log, in place of any of that number.
 func (f Folder) CreateLog(number uint64) (*LogWriter, error) {
 	name := Name{Log, number}
-	header := f.header(name.String(), nil, minAheadBytes)
-	w := &LogWriter{folder: f, name: name, text: name.String(), last: witnessOf(header, 0), salt: f.salt(name.String()), end: int64(len(header))}
-	w.size = w.end + minAheadBytes
+	w := &LogWriter{folder: f, name: name, text: name.String(), salt: f.salt(name.String())}
 	var err error
-	w.file, w.info, err = f.publish(name, func(file File) error {
-		return writeAt(file, append(header, zeros[:minAheadBytes]...), 0)
-	})
+	w.file, w.info, err = f.publish(name, w.begin)
 	if err != nil {
 		return nil, err
 	}
 	w.seal()
 	return w, nil
 }
+
+// begin writes the header, and room for the guards and the first frames.
+func (w *LogWriter) begin(file File) error {
+	version := w.folder.version()
+	var body []byte
+	if version >= firstWithGuards {
+		body = wire.AppendUint(nil, w.folder.FS.Born(Log.draft()))
+		w.guards, w.end = &guardWriter{file: file, salt: guardSalt(w.salt)}, GuardsEnd
+	}
+	header := w.folder.header(version, w.text, body, w.end+minAheadBytes)
+	w.last, w.end = witnessOf(header, 0), max(w.end, int64(len(header)))
+	w.size = w.end + minAheadBytes
+	first := append(header, zeros[:minAheadBytes]...)
+	if err := writeAt(file, first, 0); err != nil {
+		return err
+	}
+	return writeZeros(file, int64(len(first)), w.size)
+}
+
+// Outdated reports whether a new log would have a later format.
+func (w *LogWriter) Outdated() bool { return w.guards == nil && w.folder.WritesNewest() }
+
+// Synced is where the last frame ends that Append has made durable, or 0.
+func (w *LogWriter) Synced() int64 { return w.synced }
 
 // Append makes entries durable, all or none. After an error they may or may
 // not be, and the log takes no more: a later sync would prove nothing.
@@ -136,6 +156,9 @@ func (w *LogWriter) append(entries []Entry) error {
 	if err := writeAt(w.file, w.frame, w.end); err != nil {
 		return err
 	}
+	if err := w.guards.cover(w.frame, w.end); err != nil {
+		return err
+	}
 	this := witnessOf(w.frame, w.end)
 	w.end += int64(len(w.frame))
 	w.usual += (min(len(w.frame), 8*smallFrameBytes) - w.usual) / 16
@@ -148,7 +171,7 @@ func (w *LogWriter) append(entries []Entry) error {
 	if err := cmp.Or(w.Check(), w.read(this)); err != nil {
 		return err
 	}
-	w.last = this
+	w.last, w.synced = this, w.end
 	w.folder.Inventory.grow(w.name, w.size)
 	w.seal()
 	return nil
@@ -194,9 +217,13 @@ func (w *LogWriter) extend(fill bool) error {
 	if !fill {
 		from = w.size - 1
 	}
-	for from < w.size {
-		page := zeros[:min(w.size-from, minAheadBytes-from%minAheadBytes)]
-		if err := writeAt(w.file, page, from); err != nil {
+	return writeZeros(w.file, from, w.size)
+}
+
+func writeZeros(file File, from, to int64) error {
+	for from < to {
+		page := zeros[:min(to-from, minAheadBytes-from%minAheadBytes)]
+		if err := writeAt(file, page, from); err != nil {
 			return err
 		}
 		from += int64(len(page))
@@ -208,92 +235,8 @@ func (w *LogWriter) seal() {
 	w.frame = beginFrame(w.frame[:0])
 	finishFrame(w.frame, w.salt, w.end, w.size)
 	_ = writeAt(w.file, w.frame, w.end) // the entries are durable without it
+	w.guards.seal(w.end)
 }
 
 // Close releases the file.
 func (w *LogWriter) Close() error { return w.file.Close() }
-
-// One of these comes with ErrDamaged for a log that may have had more after its last good frame.
-var (
-	ErrEndLost = errors.New("its end is lost")
-	// ErrEndUnsealed is what a power cut can leave of a frame that was never synced, but so can damage to one that was.
-	ErrEndUnsealed = errors.New("its last frame is bad, and has no seal")
-)
-
-// ReadLog passes each readable entry to each, which copies what it keeps, and says
-// if it is malformed. It reads on past damage, and then returns ErrDamaged. A last
-// frame with no seal is no error if it may be torn, and so never synced. Nor is it
-// if it has one wrong bit: it may have been synced, so it is mended and read.
-func (f Folder) ReadLog(number uint64, each func(Entry) error) error {
-	name := Name{Log, number}.String()
-	endKnown, endFault := false, ErrEndLost
-	err := f.read(name, func(r *frameReader) error {
-		readable := &patched{file: r.file} // a bad sector costs only its own frames
-		r.file = readable
-		r.seek(0)
-		_, damage := f.readHeader(r, name)
-		if damage != nil && !errors.Is(damage, ErrDamaged) {
-			return damage
-		}
-		skipped, end := false, r.at // end follows the last good frame
-		lastGood := damage == nil   // of the frames that are known to have been synced
-		for {
-			payload, err := r.next()
-			if err == io.EOF && readable.gaps { // its zeros would pass for a tear
-				return damaged("a read failed")
-			}
-			if err == io.EOF && skipped {
-				if r.lastHead > end { // a later frame was begun, so the bad one was synced
-					damage, lastGood = errBadFrame, false
-				}
-				if payload, err = r.mend(end); errors.Is(err, ErrDamaged) {
-					if lastGood && err == errBadFrame && r.size >= r.syncedSize {
-						endFault = ErrEndUnsealed
-					}
-					return err
-				}
-				skipped = false
-			}
-			switch {
-			case err == errBadFrame:
-				skipped = true
-				continue
-			case err == io.EOF && r.size < r.syncedSize:
-				return damaged("cut short")
-			case err == io.EOF:
-				endKnown = lastGood
-				return damage
-			case err != nil:
-				return err
-			case skipped:
-				damage, lastGood = errBadFrame, false
-			}
-			if len(payload) == 0 { // the seal: nothing after it was synced
-				endKnown = lastGood
-				return damage
-			}
-			skipped, end = false, r.at
-			err = readEntries(payload, each)
-			if lastGood = err == nil; !lastGood {
-				damage = damaged(err)
-			}
-		}
-	})
-	if errors.Is(err, ErrDamaged) && !endKnown {
-		return fmt.Errorf("%w, and %w", err, endFault)
-	}
-	return err
-}
-
-func readEntries(payload []byte, each func(Entry) error) (failed error) {
-	in := wire.NewReader(payload)
-	for i, n := 0, in.Count(); i < n && in.Err() == nil; i++ {
-		if entry := readEntry(in); in.Err() == nil {
-			entry.Opens = i == 0
-			if err := each(entry); err != nil {
-				failed = err
-			}
-		}
-	}
-	return errors.Join(failed, in.Done())
-}

@@ -42,7 +42,7 @@ func (f Folder) intact(name Name) bool {
 
 func (f Folder) writeMeta(name Name, body []byte, mayTear bool) error {
 	fill := func(file File, path string) error {
-		return writeAt(file, f.header(name.String(), append(wire.AppendUint(nil, f.FS.Born(path)), body...), 0), 0)
+		return writeAt(file, f.header(f.version(), name.String(), append(wire.AppendUint(nil, f.FS.Born(path)), body...), 0), 0)
 	}
 	if mayTear && f.intact(name) {
 		if file, err := f.FS.Reopen(name.String()); err == nil {
@@ -77,6 +77,12 @@ func (f Folder) ReadMeta() (MetaFile, error) {
 	return spare, spareErr
 }
 
+// copied reports whether a file is not the one that was born at the time that it names.
+func (f Folder) copied(name string, written uint64) bool {
+	born := f.FS.Born(name)
+	return written != 0 && born != 0 && born != written
+}
+
 func (f Folder) readMeta(name string) (m MetaFile, err error) {
 	err = f.read(name, func(r *frameReader) (err error) {
 		m.Body, err = f.readHeader(r, name)
@@ -88,8 +94,7 @@ func (f Folder) readMeta(name string) (m MetaFile, err error) {
 		if m.Body = in.Rest(); in.Err() != nil {
 			return damaged(in.Err())
 		}
-		born := f.FS.Born(name)
-		m.Copied = written != 0 && born != 0 && born != written
+		m.Copied = f.copied(name, written)
 		return nil
 	})
 	return m, err

@@ -13,7 +13,11 @@ const (
 	chunkFrame = 1
 	oldEnd     = 2 // before format 5
 	endFrame   = 3 // a gap and the parity of all so far follow it
+	// secondFrame comes between, since format 7, if the frames are longer than a parity. It has their second parity.
+	secondFrame = 4
 )
+
+const secondFrameBytes = headBytes + 1 + parityBytes
 
 // stepBytes is how much of a long file is written between syncs. It bounds
 // memory, and the dirty data that a log's sync can find ahead of it.
@@ -32,9 +36,10 @@ type Source func(emit func(chunk []byte) error) (seen frontier.Frontier, err err
 // WriteParcel streams a parcel or checkpoint into a durable file, and returns
 // its size.
 func (f Folder) WriteParcel(name Name, claim Claim, source Source) (size int64, err error) {
+	version := f.version()
 	w := frameWriter{
 		salt:   f.salt(name.String()),
-		buffer: f.header(name.String(), append(claim.Gives.Append(claim.Requires.Append(nil)), claim.History...), 0),
+		buffer: f.header(version, name.String(), append(claim.Gives.Append(claim.Requires.Append(nil)), claim.History...), 0),
 	}
 	err = f.write(name, func(file File) error {
 		w.file = file
@@ -45,6 +50,12 @@ func (f Folder) WriteParcel(name Name, claim Claim, source Source) (size int64, 
 		w.add(endFrame, seen.Append(nil))
 		if err := w.flush(); err != nil {
 			return err
+		}
+		if version >= firstWithGuards && w.written > parityBytes {
+			w.add(secondFrame, w.second)
+			if err := w.flush(); err != nil {
+				return err
+			}
 		}
 		return writeAt(file, w.parity, w.written+GapBytes)
 	})
@@ -57,7 +68,8 @@ type frameWriter struct {
 	salt    uint32
 	written int64
 	buffer  []byte
-	parity  parity // of what is written
+	parity  parity       // of what is written
+	second  secondParity // of the same, or nil if that of its start is unknown
 }
 
 func (w *frameWriter) add(kind byte, body []byte) {
@@ -84,6 +96,9 @@ func (w *frameWriter) sync() error {
 func (w *frameWriter) flush() error {
 	err := writeAt(w.file, w.buffer, w.written)
 	w.parity.add(w.buffer, w.written)
+	if w.written == 0 || w.second != nil {
+		w.second.add(w.buffer, w.written)
+	}
 	w.written += int64(len(w.buffer))
 	w.buffer = w.buffer[:0]
 	return err
@@ -104,11 +119,7 @@ type ParcelFile struct {
 func (f Folder) ReadParcel(name Name, want func(Claim) bool, each func(chunk []byte) error) (p ParcelFile, err error) {
 	err = f.read(name.String(), func(r *frameReader) error {
 		size := FramesEnd(r.size)
-		r.repair = func() *patched {
-			stored := make(parity, min(size, parityBytes))
-			readOrZeros(r.file, stored, size+GapBytes)
-			return stored.mend(r.file, size, f.salt(name.String()))
-		}
+		r.repair = func() *patched { return mendParcel(r.file, size, f.salt(name.String())) }
 		body, err := f.readHeader(r, name.String())
 		if err != nil {
 			return err
@@ -126,10 +137,24 @@ func (f Folder) ReadParcel(name Name, want func(Claim) bool, each func(chunk []b
 			return err
 		}
 		p.Size = r.at
-		p.Mended = r.patch != nil || hasParity && (r.at != size || !endsWithParity(r.file, size))
+		p.Mended = r.patch != nil || hasParity && (r.at != size && r.at != size-secondFrameBytes || !endsWithParity(r.file, size))
 		return nil
 	})
 	return p, err
+}
+
+// mendParcel returns the frames of a parcel or checkpoint as they were written, or nil.
+func mendParcel(file io.ReaderAt, size int64, salt uint32) *patched {
+	stored := make(parity, min(size, parityBytes))
+	readOrZeros(file, stored, size+GapBytes)
+	at := size - secondFrameBytes
+	if mended := stored.mend(file, size, salt); mended != nil || at <= parityBytes {
+		return mended
+	}
+	frame := make([]byte, secondFrameBytes)
+	readOrZeros(file, frame, at)
+	stored.add(frame, at)
+	return mendTwoRuns(stored, frame[headBytes+1:], file, at, salt)
 }
 
 // endsWithParity checks the gap too: a fault there loses nothing, but tells of a bad disk.

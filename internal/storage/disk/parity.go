@@ -40,13 +40,17 @@ func (p *parity) add(b []byte, at int64) {
 
 // parityOf reads the first size bytes of a file.
 func parityOf(file io.ReaderAt, size int64) (p parity) {
+	eachPiece(file, size, p.add)
+	return p
+}
+
+func eachPiece(file io.ReaderAt, size int64, use func(piece []byte, at int64)) {
 	piece := make([]byte, min(size, parityBytes))
 	for at := int64(0); at < size; at += parityBytes {
 		piece = piece[:min(size-at, parityBytes)]
 		readOrZeros(file, piece, at)
-		p.add(piece, at)
+		use(piece, at)
 	}
-	return p
 }
 
 // readOrZeros leaves zeros for the sectors that cannot be read, and reports whether there were any.
@@ -75,12 +79,17 @@ type patch struct {
 	bytes []byte
 }
 
+// onto changes what it covers of b, which lies at an offset.
+func (p patch) onto(b []byte, at int64) {
+	if from := max(at, p.at); from < min(at+int64(len(b)), p.at+int64(len(p.bytes))) {
+		copy(b[from-at:], p.bytes[from-p.at:])
+	}
+}
+
 func (f *patched) ReadAt(b []byte, at int64) (int, error) {
 	f.gaps = readOrZeros(f.file, b, at) || f.gaps
 	for _, p := range f.patches {
-		if from := max(at, p.at); from < min(at+int64(len(b)), p.at+int64(len(p.bytes))) {
-			copy(b[from-at:], p.bytes[from-p.at:])
-		}
+		p.onto(b, at)
 	}
 	return len(b), nil
 }

@@ -37,13 +37,16 @@ func spoilRun(random *rand.Rand, fs *memfs.FS, name string, at, length int) {
 	fs.Replace(name, data)
 }
 
-func wholeParcel(t *testing.T, pieces []string) *memfs.FS {
-	var chunks [][]byte
+func asChunks(pieces []string) (chunks [][]byte) {
 	for _, piece := range pieces {
 		chunks = append(chunks, []byte(piece))
 	}
+	return chunks
+}
+
+func wholeParcel(t *testing.T, pieces []string) *memfs.FS {
 	fs := memfs.New(1)
-	must(t, writeParcel(fs, chunks...))
+	must(t, writeParcel(fs, asChunks(pieces)...))
 	return fs
 }
 

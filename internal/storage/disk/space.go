@@ -8,6 +8,10 @@ type Space struct {
 	History          int64
 }
 
+// Redundancy is the most that a folder spends on mending its files, whatever they hold, while one checkpoint replaces another.
+// Each has two parities of its own and two of the history, and a log with guards.
+const Redundancy = 2 * (4*parityBytes + GuardsEnd)
+
 // Usable is the room for checkpoints, logs and parcels, with what they take now.
 func (s Space) Usable() int64 { return s.Free + s.Checkpoint + s.Logs }
 

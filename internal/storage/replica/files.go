@@ -38,17 +38,24 @@ func (r *Replica) SaveMeta(meta []byte) {
 	}
 }
 
-func (f *fileState) sawLog(number uint64) {
-	if number != f.ledger.lastLog {
-		f.ledger.lastLog = number
+func (f *fileState) sawLog(number uint64, end int64) {
+	if number != f.ledger.lastLog || end < f.ledger.logEnd {
 		f.metaVersion++
 	}
+	f.ledger.lastLog, f.ledger.logEnd = number, end
 }
 
 func (r *Replica) encodeMeta() []byte {
 	r.files.ledger.held = r.files.ledger.held.Union(r.Held()) // after damage it is ahead
-	return r.files.ledger.encode(r.files.meta)
+	l := r.files.ledger
+	if !r.folder.WritesNewest() {
+		l.logEnd = 0
+	}
+	return l.encode(r.files.meta)
 }
+
+// UseNewestFormat says that no earlier release will have to read the folder.
+func (r *Replica) UseNewestFormat() { r.folder.Newest.Store(true) }
 
 func (r *Replica) stepFiles(now time.Duration) (next time.Duration) {
 	f, s := &r.files, &r.parcels

@@ -16,20 +16,37 @@ type ledger struct {
 	// The folder once held this log and these records, so their lack is damage.
 	lastLog uint64
 	held    frontier.Frontier
-	damage  damage
+	// logEnd is how far lastLog was synced, or 0. A hole elsewhere can explain missing records, but not a shorter log.
+	logEnd int64
+	damage damage
 	// rotten is set when a read of the history file fails.
 	rotten bool
 }
 
+// The flags of a ledger. Only format 7 has hasLogEnd.
+const (
+	isRotten = 1 << iota
+	hasLogEnd
+)
+
 func (l ledger) encode(blob []byte) []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, l.firstLog), l.firstParcel), l.lastLog)
-	return append(wire.AppendBool(append(l.held.Append(b), byte(l.damage)), l.rotten), blob...)
+	b = wire.AppendBool(append(l.held.Append(b), byte(l.damage)), l.rotten)
+	if l.logEnd != 0 {
+		b[len(b)-1] |= hasLogEnd
+		b = wire.AppendInt(b, l.logEnd)
+	}
+	return append(b, blob...)
 }
 
 func parseLedger(body []byte) (l ledger, blob []byte, err error) {
 	r := wire.NewReader(body)
-	l, blob = ledger{r.Uint(), r.Uint(), r.Uint(), frontier.Read(r), damage(r.Byte()), r.Bool()}, r.Rest()
-	if r.Err() != nil {
+	l = ledger{firstLog: r.Uint(), firstParcel: r.Uint(), lastLog: r.Uint(), held: frontier.Read(r), damage: damage(r.Byte())}
+	flags := r.Byte()
+	if l.rotten = flags&isRotten != 0; flags&hasLogEnd != 0 {
+		l.logEnd = r.Int()
+	}
+	if blob = r.Rest(); r.Err() != nil {
 		return ledger{}, nil, fmt.Errorf("file meta: %w: %v", disk.ErrDamaged, r.Err())
 	}
 	return l, blob, nil

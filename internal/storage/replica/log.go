@@ -130,7 +130,8 @@ func (r *Replica) syncGroup(now time.Duration) {
 	l := &r.log
 	entries, noted := r.joinNotes()
 	rotate, reclaim, audit := r.checkpoint.phase == wanted, r.loss.awaitsLog(), now >= l.auditAt
-	if rotate || reclaim || l.file.writer == nil {
+	newLog := rotate || reclaim || l.file.writer == nil || l.file.writer.Outdated()
+	if newLog {
 		l.proposed = nil
 	}
 	if rotate || reclaim { // the logs that hold the tail will go, or may have gone
@@ -162,7 +163,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 		if err != nil {
 			return err
 		}
-		return l.file.append(r.folder, entries, rotate)
+		return l.file.append(r.folder, entries, newLog)
 	}, func(now time.Duration, err error) {
 		r.note(&l.retry, now, "log", err)
 		if l.file.next != before {
@@ -177,7 +178,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 			l.took, l.syncedAt = [3]time.Duration{now - began, l.took[0], l.took[1]}, now
 		}
 		l.unlisted = l.unlisted.Union(records)
-		r.files.sawLog(l.file.number)
+		r.files.sawLog(l.file.number, l.file.writer.Synced())
 		if rotate {
 			r.checkpoint.rotated(l.file.number)
 			r.loss.mending = r.canMend()
@@ -248,8 +249,8 @@ type logFile struct {
 	next uint64
 }
 
-func (f *logFile) append(folder disk.Folder, entries []disk.Entry, rotate bool) (err error) {
-	if rotate || f.writer == nil {
+func (f *logFile) append(folder disk.Folder, entries []disk.Entry, newLog bool) (err error) {
+	if newLog {
 		_ = f.close() // all that counts in it is synced
 		f.number = f.next
 		if f.writer, err = folder.CreateLog(f.number); err != nil {

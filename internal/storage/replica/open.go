@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"atoll/internal/storage/disk"
 )
@@ -38,7 +39,7 @@ func Open(cfg Config) (*Replica, error) {
 	if cfg.CheckpointBytes <= 0 {
 		cfg.CheckpointBytes = DefaultCheckpointBytes
 	}
-	r := &Replica{cfg: cfg, folder: disk.Folder{FS: cfg.FS, Mesh: cfg.Mesh, Node: cfg.Node, Inventory: new(disk.Inventory)}}
+	r := &Replica{cfg: cfg, folder: disk.Folder{FS: cfg.FS, Mesh: cfg.Mesh, Node: cfg.Node, Inventory: new(disk.Inventory), Newest: new(atomic.Bool)}}
 	for i := range r.lanes {
 		r.lanes[i] = new(lane)
 	}
@@ -63,6 +64,7 @@ func (r *Replica) open() error {
 	if err != nil {
 		return err
 	}
+	r.folder.Newest.Store(len(files) > 0 && meta.Version == disk.Version)
 	p, err := replayInBothOrders(replayPlan{folder: r.folder, ledger: r.files.ledger, files: r.files.ledger.current(files), maxBytes: r.cfg.MaxBytes,
 		hasNotes: meta.Version >= firstWithReminders, keepsOrphans: r.cfg.KeepsOrphans && meta.Version >= firstWithReminders})
 	if err != nil {
@@ -91,7 +93,7 @@ func (r *Replica) open() error {
 		_ = r.folder.Sweep(first, f.ledger.firstParcel, r.history.first(first), nil)
 		r.folder.RemoveHistories(r.history.next(0))
 	}
-	if meta.Copied {
+	if meta.Copied = meta.Copied || p.copied; meta.Copied {
 		r.cfg.Log.Warn("the data folder is a copy, so it may be old; the node serves once it has caught up with a host, or has met every known node")
 		f.ledger.doubtEnd()
 	}

@@ -42,7 +42,7 @@ type replay struct {
 	// holes says that a fault has cost records, which may be any that the ledger names.
 	holes bool
 	// Records may be gone that came after all that the files name.
-	endLost, endUnsealed bool
+	endLost, endUnsealed, copied bool
 }
 
 type replayPlan struct {
@@ -177,7 +177,11 @@ func (p *replay) readLogs() error {
 		}
 		expected = name.Number + 1
 		p.pile.files++
-		err := p.folder.ReadLog(name.Number, p.readEntry)
+		var synced int64
+		if name.Number == p.ledger.lastLog {
+			synced = p.ledger.logEnd
+		}
+		err := p.folder.ReadLogTo(name.Number, synced, p.readEntry)
 		if p.failed != nil {
 			return p.failed
 		}
@@ -188,6 +192,7 @@ func (p *replay) readLogs() error {
 		if name.Number >= p.ledger.lastLog { // or else the ledger was saved after this log's end
 			p.endLost = p.endLost || errors.Is(err, disk.ErrEndLost) || err != nil && !p.hasNotes
 			p.endUnsealed = p.endUnsealed || errors.Is(err, disk.ErrEndUnsealed)
+			p.copied = p.copied || p.folder.LogCopied(name.Number)
 		}
 	}
 	if expected <= max(p.checkpoint, p.ledger.lastLog) {

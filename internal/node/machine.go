@@ -2,6 +2,7 @@ package node
 
 import (
 	cryptorand "crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -10,10 +11,12 @@ import (
 )
 
 // reseed comes with each turn of the loop. A machine that is resumed twice from one snapshot
-// would otherwise draw the same salts, keys and origins twice. The kernel's source is told of that.
+// would otherwise draw the same salts, keys and origins twice. Not every hypervisor tells the kernel's
+// source of that, but the two hardly run in step to the nanosecond.
 func reseed(r *rand.ChaCha8) {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
+	binary.LittleEndian.PutUint64(seed[:], uint64(bootTime()))
 	r.Seed(seed)
 }
 

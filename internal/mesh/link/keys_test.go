@@ -58,6 +58,20 @@ func TestTwoCopiesOfASessionShareNoKeystream(t *testing.T) {
 	}
 }
 
+// The hypervisor has not told the kernel, so both draw the same random numbers.
+func TestTwoCopiesThatDrawAlikeSealOtherPacketsUnderOtherNonces(t *testing.T) {
+	w, a, _ := warmPair(t, 1, cleanLAN())
+	salts := map[uint32]bool{}
+	for content := range uint64(1000) {
+		s := *a.links[0].session
+		_, salt := s.seal(w.now, binary.LittleEndian.AppendUint64(s.appendHeader(a.begin(kindData), 5000), content), 5000, 7)
+		salts[salt] = true
+	}
+	if len(salts) != 1000 {
+		t.Fatalf("1,000 packets had %d nonces", len(salts))
+	}
+}
+
 // A stranger draws a signed "gone" with junk before the session exists, and hands it on later.
 func TestAGoneThatAnswersNoPacketOfTheLinkEndsNothing(t *testing.T) {
 	w := newWorld(t, 1, cleanLAN())

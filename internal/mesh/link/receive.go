@@ -29,6 +29,7 @@ const (
 	frameTrial      byte = 19 // its start, whether it asks, and if so the time; see thin.go
 	frameTried      byte = 20 // that start and time, the count of the trial's packets
 	frameSparingAck byte = 21 // an ack; see sparing.go
+	frameRekey      byte = 22 // round, public key; see rekey.go
 
 	classMask = byte(classes - 1)
 	// maxSymbolNumber keeps sums of symbol numbers from wrapping.
@@ -114,6 +115,8 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 		case frame == frameTried:
 			l.onTried(now, r)
 			late = 0
+		case frame == frameRekey:
+			l.onRekey(now, r)
 		case frame == frameTrip:
 			readTrip(r)
 		case frame == frameGoodbye:

@@ -18,12 +18,13 @@ type sequel struct {
 	peer          peer
 	in, out       [32]byte
 	local, remote uint32
+	agreedAt      time.Duration // when the keys that these follow from were fresh
 	brokeAt       time.Duration // when its link fell silent, if it has dropped for that
 	probedAt      time.Duration // when a probe last named it
 }
 
-func newSequel(in, out [32]byte) sequel {
-	s := sequel{in: [32]byte(derive(in[:], "sequel")), out: [32]byte(derive(out[:], "sequel"))}
+func newSequel(in, out [32]byte, agreedAt time.Duration) sequel {
+	s := sequel{agreedAt: agreedAt, in: [32]byte(derive(in[:], "sequel")), out: [32]byte(derive(out[:], "sequel"))}
 	s.local, s.remote = uint32(label(s.in)), uint32(label(s.out))
 	return s
 }
@@ -32,7 +33,7 @@ func newSequel(in, out [32]byte) sequel {
 func label(key [32]byte) uint64 { return binary.LittleEndian.Uint64(derive(key[:], "label")) }
 
 func (s *sequel) session(now time.Duration) *session {
-	return keyedSession(now, label(s.in)^label(s.out), s.in, s.out, s.local, s.remote)
+	return keyedSession(now, s.agreedAt, label(s.in)^label(s.out), s.in, s.out, s.local, s.remote)
 }
 
 // keepSequel replaces the peer's last sequel with that of its new link.

@@ -23,16 +23,17 @@ type session struct {
 	in            opener
 	out           sealer
 	sequel        sequel
+	follows       bool // it takes up fresh keys only after the peer
 	scratch       [12]byte
 }
 
 func newSession(now time.Duration, state *noise.HandshakeState, in, out *noise.CipherState, local, remote uint32) *session {
-	return keyedSession(now, binary.LittleEndian.Uint64(state.ChannelBinding()), in.UnsafeKey(), out.UnsafeKey(), local, remote)
+	return keyedSession(now, now, binary.LittleEndian.Uint64(state.ChannelBinding()), in.UnsafeKey(), out.UnsafeKey(), local, remote)
 }
 
-func keyedSession(now time.Duration, id uint64, in, out [32]byte, local, remote uint32) *session {
+func keyedSession(now, agreedAt time.Duration, id uint64, in, out [32]byte, local, remote uint32) *session {
 	return &session{
-		id: id, local: local, remote: remote, sequel: newSequel(in, out),
+		id: id, local: local, remote: remote, sequel: newSequel(in, out, agreedAt),
 		in: newOpener(newKey(in, 0)), out: sealer{key: newKey(out, 0), since: now},
 	}
 }
@@ -64,8 +65,8 @@ func parseData(packet []byte) (dataPacket, bool) {
 
 // seal encrypts, in place, the frames that follow a packet's header.
 func (s *session) seal(now time.Duration, packet []byte, number uint64, random uint32) (sealed []byte, salt uint32) {
-	s.out.renew(now, number)
-	header, salt := prefixSize+4+uintSize(number), random<<1|s.out.phase
+	s.out.renew(now, number, !s.follows || s.in.fresh == nil)
+	header, salt := prefixSize+4+uintSize(number), s.out.saltFor(packet, random)
 	frames := s.out.aead.Seal(packet[header:header], s.nonce(salt, number), packet[header:], packet[:header])
 	return binary.LittleEndian.AppendUint32(packet[:header+len(frames)], salt), salt
 }

@@ -41,6 +41,7 @@ type link struct {
 	gauge      gauge
 	trial      trial
 	tally      tally
+	rekeying   rekeying
 
 	sentAt     time.Duration // the last packet on the current path
 	dataAt     time.Duration // the last packet with live data
@@ -89,6 +90,7 @@ func (l *link) step(now time.Duration) time.Duration {
 	l.probeTail(now)
 	l.stepGauge(now)
 	l.stepSparing(now)
+	l.stepRekey(now)
 	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now), l.stepSize(now))
 	if now >= l.arrivals.ackAt { // a packet is going anyway
 		l.sendBy = 0

@@ -11,6 +11,10 @@ import (
 // Patience is how long a change waits for stragglers. They still get it afterwards.
 const Patience = time.Second
 
+// FirstPatience takes its place for a mesh's first change, since a node that knows no user does not wait for news
+// after a brief stall. It is as long as a break must last to be a split.
+const FirstPatience = 2 * time.Second
+
 // A Spreader keeps a node's table, and passes each change to its neighbours. A neighbour confirms a change once it
 // has saved it, and its own neighbours have confirmed. So when an edit is answered, its island has it.
 //
@@ -130,13 +134,16 @@ func (s *Spreader) Message(now time.Duration, peer string, r *wire.Reader) error
 }
 
 func (s *Spreader) pass(now time.Duration, offered *Table, p *passage) {
+	if p.until = now + Patience; s.Table().Empty() {
+		p.until = now + FirstPatience
+	}
 	joined, changes := s.Table().join(offered)
 	before := s.digest.marks()
 	s.digest.update(s.Table(), changes)
 	s.covered.add(s.digest.marks()...)
 	s.table.Store(joined)
 	s.lastID++
-	p.id, p.until = s.lastID, now+Patience
+	p.id = s.lastID
 	s.passing = append(s.passing, p)
 	if !changes.Empty() {
 		p.awaited = without(slices.Clone(s.peers), p.from)

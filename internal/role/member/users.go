@@ -54,7 +54,7 @@ func (n *Node) noteThaw(frozeAt, now time.Duration) {
 func (n *Node) trustProof(now time.Duration, p fresh.Proof) {
 	s := &n.seeking
 	// Most nodes have no link to another site, and go by what the host hears. A link's acks can come a round trip ahead of its news.
-	if s.hasUsers && p.Silence > 0 {
+	if p.Silence > 0 {
 		s.silentUntil = now + 2*n.route.radius
 	}
 	if s.provedAt = now; now >= s.waryUntil || now > s.silentUntil && n.islandAnswered(now) {
@@ -74,9 +74,9 @@ func (n *Node) islandAnswered(now time.Duration) bool {
 }
 
 // awaitsSleeper holds up the confirmation of a mesh's first users after a link has dropped. Its peer may have stalled, and
-// a node that knows no user takes heed only of a stall that has lasted users.Patience.
+// a node that knows no user takes heed only of a stall that has lasted users.Patience. By the end it is back, or its split is real.
 func (s *seeking) awaitsSleeper(now time.Duration) bool {
-	return s.droppedAt != 0 && s.droppedAt > s.firstUsersAt-users.Patience && now < s.firstUsersAt+users.Patience
+	return s.droppedAt != 0 && s.droppedAt > s.firstUsersAt-users.FirstPatience && now < s.firstUsersAt+users.FirstPatience
 }
 
 func (n *Node) wireUsers() {

@@ -115,6 +115,9 @@ func (t *Table) edited(edits []Edit, by stamp) (changes *Table, count int, err e
 	if !t.hasRoomFor(changes) {
 		return nil, 0, ErrFull
 	}
+	if !by.ownPasswords && t.crowdsOlderNodes(changes) {
+		return nil, 0, errFullForNow
+	}
 	for _, e := range edits {
 		if e.author != nil && e.author.user.Name == e.name {
 			e.author.left.Store(new(changes.byName[e.name]))

@@ -124,3 +124,22 @@ func TestAResentDeleteIsNotConfirmedBeforeItIsSaved(t *testing.T) {
 		t.Errorf("%d are confirmed", confirmed)
 	}
 }
+
+func TestATableStaysWithinWhatOlderNodesCanEdit(t *testing.T) {
+	table := new(Table)
+	set := func(name, line string) error {
+		edit, _ := Set(name, strings.Fields(line), known)
+		changes, _, err := table.edited([]Edit{edit}, stamp{1, 1 << 50, false})
+		if err == nil {
+			table = merged(table, changes)
+		}
+		return err
+	}
+	count := 0
+	for set(fmt.Sprint("display", count), "reset on >a ~beds:* &* +@read +@pubsub +@connection") == nil {
+		count++
+	}
+	if err := errors.Join(set("display0", "-@pubsub"), set("display1", "resetpass >b")); err != nil || count < 200 || len(table.Append(nil)) > MaxTableBytes {
+		t.Errorf("%d users take %d bytes, and a change gives %v", count, len(table.Append(nil)), err)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"regexp"
+	"strings"
 
 	strength "github.com/wagslane/go-password-validator"
 )
@@ -23,6 +24,15 @@ const MinBytes = 16
 const minBits = 64
 
 var later = regexp.MustCompile(fmt.Sprintf(`^atoll-mesh-([0-9a-f]{24})-.{%d}`, MinBytes))
+
+// wellKnown matches the phrases that people reach for when they need some text. They add nothing to a secret.
+var wellKnown = regexp.MustCompile("(?i)" + strings.ReplaceAll(strings.Join([]string{
+	"correct horse battery staple", "(the )?quick brown fox( jump(s|ed) over (the |a )?lazy dogs?)?",
+	"lorem ipsum( dolor sit amet( consectetur adipiscing elit)?)?", "to be or not to be( that is the question)?",
+	"supercalifragilistic(expialidocious)?", "may the force be with you", "never gonna give you up", "all your base are belong to us",
+	"(please )?(change|replace) (me|this)( in production)?", "(put |insert )?your secret( key)?( goes)? here",
+	"p[a@]ssw[o0]rd", "let me in", "open sesame", "hello world", "i love you", "administrator",
+}, "|"), " ", `[\W_]*`))
 
 // A Mesh names a mesh without giving a secret away: eight bytes for data
 // folders, then four for session tokens.
@@ -59,11 +69,11 @@ func (m Mesh) Next() []byte {
 	return fmt.Appendf(nil, "atoll-mesh-%x-%s%s", m[:], rand.Text(), rand.Text())
 }
 
-// Weak reports whether a secret is too short, or has too little variety, to have been drawn at random.
+// Weak reports whether a secret is too short, too well known or has too little variety to have been drawn at random.
 // Anyone who captures a packet can test guesses of it.
 func Weak(secret []byte) bool {
 	if match := later.FindSubmatchIndex(secret); match != nil {
 		secret = secret[match[3]+1:]
 	}
-	return strength.GetEntropy(string(secret)) < minBits
+	return strength.GetEntropy(string(wellKnown.ReplaceAll(secret, nil))) < minBits
 }

@@ -39,10 +39,20 @@ func TestWeakSecrets(t *testing.T) {
 	name := "atoll-mesh-0123456789abcdef01234567-"
 	for text, want := range map[string]bool{
 		"aaaaaaaaaaaaaaaa": true, "1234567890123456": true, "abcdefghijklmnopqrstuvwxyz": true, name + "aaaaaaaaaaaaaaaa": true,
+		"correct horse battery staple": true, "TheQuickBrownFoxJumpsOverTheLazyDog": true, "please-change-me-in-production": true, "P@ssw0rd-2024-atoll": true,
 		"9f27c04be1d8a635": false, name + "9f27c04be1d8a635": false, string(First()): false,
 	} {
 		if Weak([]byte(text)) != want {
 			t.Errorf("%s is weak: %v", text, !want)
 		}
 	}
+}
+
+// An expected failure: see journal/bugs/well-known-secret.md.
+func TestOpenATokenLetsAGivenSecretBeTested(t *testing.T) {
+	token := MeshOf([]byte("a phrase that someone chose")).Token()
+	if MeshOf([]byte("a phrase that nobody chose")).Token() == token {
+		t.Fatal("a token no longer tells guesses apart, so this is no open bug")
+	}
+	t.Skip("open: a token tells the right guess from a wrong one")
 }

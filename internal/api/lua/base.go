@@ -181,8 +181,26 @@ func setmetatable(a arguments) []value {
 }
 
 func tableLibrary() *table {
-	return library(builtins{"concat": join, "insert": insert, "remove": remove, "sort": sortTable, "maxn": maxn,
+	return library(builtins{"concat": join, "insert": insert, "remove": remove, "sort": sortTable, "maxn": maxn, "foreach": forEach, "foreachi": forEachElement,
 		"getn": func(a arguments) []value { return list(float64(len(a.table(0).array))) }})
+}
+
+func forEach(a arguments) []value {
+	for pair := a.next(a.table(0), nil); pair[0] != nil; pair = a.next(a.table(0), pair[0]) {
+		if v := nth(a.call(a.at(1), pair...), 0); v != nil {
+			return list(v)
+		}
+	}
+	return nil
+}
+
+func forEachElement(a arguments) []value {
+	for i := range len(a.table(0).array) {
+		if v := nth(a.call(a.at(1), float64(i+1), a.get(a.table(0), float64(i+1))), 0); v != nil {
+			return list(v)
+		}
+	}
+	return nil
 }
 
 func join(a arguments) []value {

@@ -54,6 +54,9 @@ func (s *scope) expression(node ast.Expr) expression {
 		return func(f *frame) value { return f.concat(a(f), b(f)) }
 	case *ast.ArithmeticOpExpr:
 		a, b, op := s.expression(n.Lhs), s.expression(n.Rhs), operatorOf(n.Operator)
+		if n.Operator == "^" {
+			s.nodes += preciseSteps
+		}
 		return func(f *frame) value { return f.compute(op, a(f), b(f)) }
 	case *ast.UnaryMinusOpExpr:
 		a, op := s.expression(n.Expr), operatorOf("")

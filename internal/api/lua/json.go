@@ -2,89 +2,21 @@ package lua
 
 import (
 	"encoding/hex"
-	"encoding/json"
-	"maps"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 )
 
-const maxJSONDepth, decoderSteps = 1000, 150
+const (
+	maxJSONDepth = 1000
+	jsonEscapes  = `\"\\\/\b\f\n\r\t`
+)
 
 // jsonNull is cjson.null.
 type jsonNull struct{}
 
 func jsonLibrary() *table {
 	return library(builtins{"encode": encodeJSON, "decode": decodeJSON}, field{"null", jsonNull{}})
-}
-
-func decodeJSON(a arguments) []value {
-	text := a.text(0)
-	a.spend(decoderSteps + 2*len(text))
-	for _, mark := range []string{",", "[", "{"} {
-		a.spend(fieldSteps * strings.Count(text, mark))
-	}
-	var decoded any
-	d := json.NewDecoder(strings.NewReader(asRunes(text)))
-	d.UseNumber()
-	if err := d.Decode(&decoded); err != nil {
-		a.fail("Expected JSON: %v", err)
-	} else if !json.Valid([]byte(text)) {
-		a.fail("Expected the end but found more")
-	}
-	return list(a.fromJSON(decoded))
-}
-
-// encoding/json replaces bytes that are not UTF-8, and cjson keeps them. So each passes through as one of the last characters of Unicode.
-const firstByteRune = 0x10ff00
-
-func asRunes(text string) string {
-	var b strings.Builder
-	for _, c := range []byte(text) {
-		if c < 0x80 {
-			b.WriteByte(c)
-		} else {
-			b.WriteRune(firstByteRune + rune(c))
-		}
-	}
-	return b.String()
-}
-
-func asBytes(text string) string {
-	var b strings.Builder
-	for _, r := range text {
-		if r < firstByteRune+0x80 {
-			b.WriteRune(r)
-		} else {
-			b.WriteByte(byte(r))
-		}
-	}
-	return b.String()
-}
-
-func (m *machine) fromJSON(decoded any) value {
-	switch v := decoded.(type) {
-	case nil:
-		return jsonNull{}
-	case string:
-		return asBytes(v)
-	case json.Number:
-		n, _ := m.toNumber(string(v))
-		return n
-	case []any:
-		for i := range v {
-			v[i] = m.fromJSON(v[i])
-		}
-		return m.newTable(v...)
-	case map[string]any:
-		t := m.newTable()
-		for _, key := range slices.Sorted(maps.Keys(v)) {
-			m.set(t, asBytes(key), m.fromJSON(v[key]))
-		}
-		return t
-	}
-	return decoded
 }
 
 func encodeJSON(a arguments) []value {
@@ -118,7 +50,7 @@ func (b *buffer) addJSON(v value, depth int) {
 
 func escapeJSON(c byte) string {
 	if at := strings.IndexByte("\"\\/\b\f\n\r\t", c); at >= 0 {
-		return `\"\\\/\b\f\n\r\t`[2*at:][:2]
+		return jsonEscapes[2*at:][:2]
 	} else if inClass('c', c) {
 		return `\u00` + hex.EncodeToString([]byte{c})
 	}

@@ -54,7 +54,7 @@ var greedy = map[string]string{
 	"encode":          "local t = {} for i = 1, 99 do t = {t, t} end cjson.encode(t)",
 	"encode a cycle":  forever("local t = {} t[1] = t", "pcall(cjson.encode, t)"),
 	"decode":          forever("", "cjson.decode('1')"),
-	"decode deep":     forever("local s = ('['):rep(5000) .. (']'):rep(5000)", "cjson.decode(s)"),
+	"decode deep":     forever("local s = ('['):rep(5000) .. (']'):rep(5000)", "pcall(cjson.decode, s)"),
 	"decode objects":  forever(`local s = '[' .. ('{"a":1},'):rep(1000) .. '1]'`, "cjson.decode(s)"),
 	"decode bytes":    forever(`local s = '"' .. ('\255'):rep(1e5) .. '"'`, "cjson.decode(s)"),
 	"sha1":            forever(long, "redis.sha1hex(s)"),
@@ -152,5 +152,28 @@ func BenchmarkCompileTheLongest(b *testing.B) {
 				compiled(b, source)
 			}
 		})
+	}
+}
+
+// The replies are Valkey's.
+func TestScriptsThatOnceDifferedFromRedis(t *testing.T) {
+	for source, want := range map[string]string{
+		"math.floor(27^(1/3))": ":3", "math.floor(math.log10(1e15))": ":15", "math.ceil(math.log10(0.1))": ":-1",
+		"('%.17g'):format(1.07^30)": "7.6122550426620421", "{big_number='123'}": "123", "{verbatim_string={format='txt', string='hi'}}": "hi",
+		"(function() local function sum(n) return n > 0 and 1 + sum(n - 1) or 0 end return sum(1000) end)()": ":1000",
+		"math.randomseed(7) or math.random(1000)":                                                            ":267", "cjson.decode('[0x10, \"a\\tb\"]')[1]": ":16",
+	} {
+		if reply, _ := run(compiled(t, "return "+source), testSteps); !strings.HasSuffix(string(reply), want+"\r\n") {
+			t.Errorf("%s gave %q", source, reply)
+		}
+	}
+}
+
+func TestWhatOnlyRedisHasLeavesNoScriptHalfDone(t *testing.T) {
+	for source, undone := range map[string]bool{"cmsgpack.pack(1)": true, "local t = {} t[1] = t return t": true, "local function f() f() end f()": true,
+		"pcall(function() return cmsgpack end)": false, "error('as in Redis')": false, "return mistyped": false} {
+		if reply, _ := compiled(t, source).Run(Env{Wrote: func() bool { return true }}, testSteps); undone != (reply == nil) {
+			t.Errorf("%s gave %q", source, reply)
+		}
 	}
 }

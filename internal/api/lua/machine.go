@@ -7,14 +7,14 @@ package lua
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 )
 
 const (
 	// BytesPerStep of new memory, or of text that is looked at, count as one step. So does one node of a script's syntax.
 	BytesPerStep = 16
-	maxCallDepth = 200
+	// stackSteps is the cost of a call that is deeper than any before it, and than freeDepth. So only steps limit the depth.
+	stackSteps, freeDepth = 100, 200
 	// unwindSteps is the cost of an error for each call that it leaves.
 	unwindSteps = 100
 )
@@ -32,10 +32,11 @@ type machine struct {
 	Env
 	left        int // steps
 	stopped     bool
+	refused     bool
 	line, depth int
+	deepest     int
 	keys, argv  *table
 	resp3       bool
-	random      *rand.Rand
 	names       map[value]int // what tostring shows in the place of addresses
 }
 
@@ -48,6 +49,12 @@ type stop struct{}
 func (m *machine) stop() {
 	m.stopped = true
 	panic(stop{})
+}
+
+// refuse is fail where Redis would go on. No script expects that, so one that it ends must not keep half of its writes.
+func (m *machine) refuse(format string, args ...any) {
+	m.refused = true
+	m.fail(format, args...)
 }
 
 func (m *machine) spend(steps int) {
@@ -95,8 +102,9 @@ func (m *machine) call(callee value, args ...value) []value {
 		}
 		args = append([]value{callee}, args...)
 	}
-	if m.depth++; m.depth > maxCallDepth {
-		m.fail("stack overflow")
+	if m.depth++; m.depth > max(m.deepest, freeDepth) {
+		m.deepest = m.depth
+		m.spend(stackSteps)
 	}
 	m.spend(4 + len(args))
 	results := f.run(arguments{m, f.name, args})

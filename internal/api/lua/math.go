@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"math/rand/v2"
 	"strings"
 )
 
@@ -12,12 +11,12 @@ func mathLibrary() *table {
 	functions := builtins{"random": random,
 		"max":        fold(arguments.number, math.Max),
 		"min":        fold(arguments.number, math.Min),
-		"pow":        func(a arguments) []value { return list(math.Pow(a.number(0), a.number(1))) },
-		"atan2":      func(a arguments) []value { return list(math.Atan2(a.number(0), a.number(1))) },
+		"pow":        func(a arguments) []value { a.spend(preciseSteps); return list(pow(a.number(0), a.number(1))) },
+		"atan2":      func(a arguments) []value { a.spend(preciseSteps); return list(atan2(a.number(0), a.number(1))) },
 		"ldexp":      func(a arguments) []value { return list(math.Ldexp(a.number(0), a.integer(1))) },
 		"modf":       func(a arguments) []value { return list(math.Modf(a.number(0))) },
 		"frexp":      func(a arguments) []value { part, power := math.Frexp(a.number(0)); return list(part, float64(power)) },
-		"randomseed": func(a arguments) []value { a.Seed, a.random = uint64(truncated(a.number(0))), nil; return nil },
+		"randomseed": func(a arguments) []value { a.Seed = uint64(uint32(truncated(a.number(0))))<<16 | 0x330e; return nil },
 		"fmod": func(a arguments) []value {
 			x, y := a.number(0), a.number(1)
 			a.spend(min(max(math.Ilogb(x)-math.Ilogb(y), 0), 2100)) // Mod takes a round for each bit
@@ -25,12 +24,17 @@ func mathLibrary() *table {
 		},
 	}
 	for name, f := range map[string]func(float64) float64{
-		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt, "exp": math.Exp, "log": math.Log, "log10": math.Log10,
-		"sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin, "acos": math.Acos, "atan": math.Atan, "sinh": math.Sinh, "cosh": math.Cosh, "tanh": math.Tanh,
+		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt,
 		"deg": func(x float64) float64 { return x / (math.Pi / 180) }, "rad": func(x float64) float64 { return x * (math.Pi / 180) },
 	} {
 		functions[name] = func(a arguments) []value { return list(f(a.number(0))) }
 	}
+	for name, f := range map[string]func(float64) float64{
+		"exp": exp, "log": log, "log10": log10, "sin": sin, "cos": cos, "tan": tan, "asin": asin, "acos": acos, "atan": atan, "sinh": sinh, "cosh": cosh, "tanh": tanh,
+	} {
+		functions[name] = func(a arguments) []value { a.spend(preciseSteps); return list(f(a.number(0))) }
+	}
+	functions["mod"] = functions["fmod"]
 	return library(functions, field{"pi", math.Pi}, field{"huge", math.Inf(1)})
 }
 
@@ -45,20 +49,20 @@ func fold[T float64 | int32](read func(arguments, int) T, f func(T, T) T) func(a
 	}
 }
 
+// random is C's lrand48, so that a script which sets the seed draws what it would in Redis.
 func random(a arguments) []value {
-	if a.random == nil {
-		a.random = rand.New(rand.NewPCG(a.Seed, 0))
-	}
+	a.Seed = (a.Seed*0x5deece66d + 11) % (1 << 48)
+	share := float64(a.Seed>>17%math.MaxInt32) / math.MaxInt32
 	low, last := 1, len(a.values)-1
 	if last < 0 {
-		return list(a.random.Float64())
+		return list(share)
 	} else if last > 0 {
 		low = a.integer(0)
 	}
 	if a.integer(last) < low {
 		a.bad(last, "interval is empty")
 	}
-	return list(float64(low + a.random.IntN(a.integer(last)-low+1)))
+	return list(float64(low) + math.Floor(share*float64(a.integer(last)-low+1)))
 }
 
 func (a arguments) word(i int) int32 { return int32(truncated(math.RoundToEven(a.number(i)))) }

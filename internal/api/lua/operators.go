@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -13,8 +14,10 @@ const (
 	numberSteps = 20
 	// hardNumberSteps is that of one for which strconv may have to work digit by digit.
 	hardNumberSteps = 3000
-	easyDigits      = 15 // always fit a float64
-	maxIndexChain   = 100
+	// preciseSteps is that of a function of precise.go.
+	preciseSteps  = 12
+	easyDigits    = 15 // always fit a float64
+	maxIndexChain = 100
 )
 
 func typeOf(v value) string {
@@ -147,12 +150,17 @@ func (m *machine) index(object, key value) value {
 	return nil
 }
 
+var onlyInRedis = strings.Fields("cmsgpack struct coroutine os load loadstring collectgarbage gcinfo")
+
 // ownGlobal gives one that runs do not share.
 func (m *machine) ownGlobal(name value) value {
 	if name == "KEYS" {
 		return m.keys
 	} else if name != "ARGV" {
 		text, _ := m.toText(name)
+		if slices.Contains(onlyInRedis, text) {
+			m.refuse("Script attempted to access nonexistent global variable '%s'", text)
+		}
 		m.fail("Script attempted to access nonexistent global variable '%s'", text)
 	}
 	return m.argv
@@ -201,7 +209,7 @@ func operatorOf(sign string) operator {
 	case "%":
 		return operator{"__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }}
 	case "^":
-		return operator{"__pow", math.Pow}
+		return operator{"__pow", pow}
 	}
 	return operator{"__unm", func(a, _ float64) float64 { return -a }}
 }

@@ -41,10 +41,12 @@ func (x *matcher) first(from int) (start, end int) {
 	return from, noMatch
 }
 
+const maxPatternDepth = 200
+
 // match gives where a match of p ends, if one starts at a place in the text.
 func (x *matcher) match(at int, p string) int {
-	if x.nesting++; x.nesting > maxCallDepth {
-		x.fail("pattern too complex")
+	if x.nesting++; x.nesting > maxPatternDepth {
+		x.refuse("pattern too complex")
 	}
 	for x.spend(1); p != "" && at != noMatch; x.spend(1) {
 		at, p = x.advance(at, p)

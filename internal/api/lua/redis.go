@@ -19,6 +19,8 @@ type Env struct {
 	Seed       uint64 // of math.random
 	// Command runs one, and gives its reply, which need last only until the next. With no reply the script ends.
 	Command func(args [][]byte, resp3 bool) (reply []byte, steps int)
+	// Wrote, which may be nil, reports whether any command has been a write.
+	Wrote func() bool
 }
 
 // NameOf is what EVALSHA calls a script.
@@ -27,7 +29,7 @@ func NameOf(source []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// Run gives the script's reply in RESP3, or nil if a command has ended it, or it would take more than so many steps.
+// Run gives the script's reply in RESP3, or nil if a command has ended it, or it would take more than so many steps, or its writes must be undone.
 func (s *Script) Run(env Env, limit int) (reply []byte, steps int) {
 	m, out := &machine{Env: env, left: limit}, resp.Writer{RESP3: true}
 	defer func() {
@@ -37,6 +39,9 @@ func (s *Script) Run(env Env, limit int) (reply []byte, steps int) {
 	}()
 	m.keys, m.argv = m.tableOf(env.Keys), m.tableOf(env.Args)
 	if caught := m.try(func() { m.reply(&out, nth(m.call(s.main(&frame{machine: m})), 0), 0) }); caught != nil {
+		if m.refused && m.Wrote != nil && m.Wrote() {
+			m.stop()
+		}
 		text, ok := m.toText(caught.value)
 		if ok {
 			text = "ERR " + text
@@ -183,7 +188,7 @@ func (m *machine) reply(out *resp.Writer, v value, depth int) {
 		out.Text(v)
 	case *table:
 		if depth == maxReplyDepth {
-			m.fail("the reply has more than %d levels", maxReplyDepth)
+			m.refuse("the reply has more than %d levels", maxReplyDepth)
 		}
 		m.replyTable(out, v, depth+1)
 	case bool:
@@ -209,6 +214,8 @@ func (m *machine) replyTable(out *resp.Writer, t *table, depth int) {
 		out.Status(text)
 	} else if n, ok := m.get(t, "double").(float64); ok {
 		out.Double(m.exactText(n))
+	} else if text, ok := m.taggedText(t); ok {
+		m.reply(out, text, depth)
 	} else if pairs, ok := m.get(t, "map").(*table); ok {
 		values = m.flatten(pairs, 2)
 		out.Map(len(values) / 2)
@@ -225,6 +232,17 @@ func (m *machine) replyTable(out *resp.Writer, t *table, depth int) {
 	for _, v := range values {
 		m.reply(out, v, depth)
 	}
+}
+
+// taggedText finds a big number or a verbatim string. Each is sent as a plain string, as RESP2 has it.
+func (m *machine) taggedText(t *table) (string, bool) {
+	if digits, ok := m.get(t, "big_number").(string); ok {
+		return digits, true
+	}
+	verbatim := m.get(t, "verbatim_string")
+	_, hasFormat := m.fieldOf(verbatim, "format").(string)
+	text, ok := m.fieldOf(verbatim, "string").(string)
+	return text, ok && hasFormat
 }
 
 // flatten lists a table's keys, each with its value if width is 2.

@@ -9,7 +9,7 @@ import (
 )
 
 func stringLibrary() *table {
-	return library(builtins{"byte": bytesOf, "char": char, "rep": repeat, "format": format, "gmatch": gmatch, "gsub": gsub,
+	return library(builtins{"byte": bytesOf, "char": char, "rep": repeat, "format": format, "gmatch": gmatch, "gfind": gmatch, "gsub": gsub,
 		"find":    func(a arguments) []value { return search(a, true) },
 		"match":   func(a arguments) []value { return search(a, false) },
 		"len":     func(a arguments) []value { return list(float64(len(a.text(0)))) },

@@ -29,6 +29,7 @@ type scriptHost struct {
 	compiled      map[string]*lua.Script // by source
 	compiledBytes int
 	applying      bool
+	wrote         bool // the running script
 }
 
 // A scriptClock stands still during a script. It is all that a script's commands ask of their node.
@@ -73,6 +74,7 @@ func (h *scriptHost) run(call order.ScriptCall, apply func([]record.Op) ([]recor
 	call.Keys = slices.SortedFunc(slices.Values(call.Keys), bytes.Compare)
 	call.ReadOnly = call.ReadOnly || script.ReadOnly
 	defer h.contain(&reply, &steps, call.Limit)
+	h.wrote, env.Wrote = false, func() bool { return h.wrote }
 	env.Command = func(args [][]byte, resp3 bool) ([]byte, int) {
 		h.conn.out = resp.Writer{Buf: h.conn.out.Buf[:0], RESP3: resp3}
 		steps := h.command(&call, args, apply)
@@ -133,7 +135,7 @@ func (h *scriptHost) command(script *order.ScriptCall, args [][]byte, apply func
 	}
 	var results []record.Result
 	if h.conn.fromUnix(tx.ops); len(tx.ops) > 0 {
-		h.applying = true
+		h.applying, h.wrote = true, h.wrote || find(args[0]).kind == write
 		results, steps = apply(tx.ops)
 		h.applying = false
 	}

@@ -71,7 +71,7 @@ const (
 	Ungranted = "the holder of a share of this stock has yet to agree"
 	Busy      = "the host has too many long scripts or queries to run"
 	// Overran is final.
-	Overran = "the script took too much time or memory, and none of it took effect: the limit is 500,000 steps, and 16 bytes count as one"
+	Overran = "the script took too much time or memory, and none of it took effect: the limit is 500,000 steps, and 16 bytes count as one; or it needs a library that only Redis has, such as cmsgpack"
 	// OnStock is final for a request of one command.
 	OnStock  = "a write to several keys has met one of the wrong type: only ATOLL.STOCK, ATOLL.TAKE and ATOLL.PUT change a stock, and they change no other key"
 	Unmerged = "the host lacks records that this write may depend on, until a merge has ended"

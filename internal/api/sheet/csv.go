@@ -38,11 +38,14 @@ func readCSV(text *bufio.Reader, head []byte, opts Options, each func(Row) error
 		} else if row = h.row(cells); h.escape >= 0 && body.cutAt(r.InputOffset()) {
 			row = Row{Line: line, Problem: "the export ends in the middle of this row; if it is whole, add a line end"}
 		} else {
-			row.Line = line
+			row.Line, row.unended = line, body.cutAt(r.InputOffset())
 		}
 		row.Line += h.line
 		if err := each(row); err != nil {
 			return err
+		}
+		if last := len(cells) - 1; row.unended && row.Problem == "" && body.last != '"' && (last == h.key || last == h.value) {
+			opts.Note(cutNote(row))
 		}
 	}
 }

@@ -56,6 +56,7 @@ type Row struct {
 	Member     Member
 	ExpiresAt  time.Time // zero for no deadline
 	Problem    string    // if set, why the row is bad
+	unended    bool      // it is a CSV file's last, with no line end
 }
 
 // Options say how to read a file.
@@ -64,7 +65,7 @@ type Options struct {
 	Encoding               string // of a file with no byte-order mark; "" for UTF-8
 	KeyColumn, ValueColumn string
 	Trim                   bool              // take the spaces off the ends of CSV cells
-	Note                   func(text string) // is told what the reader leaves out
+	Note                   func(text string) // is told what the reader leaves out, or cannot be sure of
 }
 
 const (
@@ -79,9 +80,11 @@ const (
 // are about the whole file.
 func Read(file io.Reader, opts Options, each func(Row) error) error {
 	var decoder transform.Transformer = transform.Nop
-	raw := bufio.NewReader(file)
+	var end ending
+	raw := bufio.NewReader(io.TeeReader(file, &end))
 	mark, _ := raw.Peek(2) // the next read meets any error again
-	decoded := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+	isUTF16 := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+	decoded := isUTF16
 	if opts.Encoding != "" {
 		named, err := htmlindex.Get(opts.Encoding)
 		if err != nil {
@@ -90,6 +93,11 @@ func Read(file io.Reader, opts Options, each func(Row) error) error {
 		if named != unicode.UTF8 { // that decoder would replace bad bytes, and say nothing
 			decoder, decoded = named.NewDecoder(), true
 		}
+		name, _ := htmlindex.Name(named)
+		isUTF16 = isUTF16 || strings.HasPrefix(name, "utf-16")
+	}
+	if isUTF16 {
+		each = end.refusingAppended(each)
 	}
 	if decoded {
 		each = refusingUndecoded(each)
@@ -116,20 +124,6 @@ func Read(file io.Reader, opts Options, each func(Row) error) error {
 		return readJSONL(text, opts, each)
 	}
 	return readCSV(text, head, opts, each)
-}
-
-// refusingUndecoded catches what decoders put in place of bad bytes, and a plain line end read as UTF-16.
-func refusingUndecoded(each func(Row) error) func(Row) error {
-	return func(row Row) error {
-		switch text := row.Key + row.Value; {
-		case row.Problem != "":
-		case strings.ContainsRune(text, '\ufffd'):
-			row.Problem = "it has bytes that are not in the file's encoding, or else the character U+FFFD, which is taken only in UTF-8; check the row, and save the file as UTF-8"
-		case strings.ContainsRune(text, '\u0a0d'):
-			row.Problem = "it has bytes that are not in the file's encoding, as when a file is added to; mend it, and save it as UTF-8"
-		}
-		return each(row)
-	}
 }
 
 // A Writer writes the rows of a file.

@@ -105,6 +105,41 @@ func TestFaultsAreNamed(t *testing.T) {
 	}
 }
 
+func TestALastCellThatMayBeCutIsNamed(t *testing.T) {
+	for file, noted := range map[string]bool{"key,value\nsouth,12": true, "value,key\n12,south": true, utf16("key,value\nsouth,12"): true,
+		"key,value\nsouth,12\n": false, "key,value\nsouth,\"12\"": false, "key,value,by\nsouth,12,an": false} {
+		var notes string
+		err := Read(strings.NewReader(file), Options{KeyColumn: "key", ValueColumn: "value", Note: func(text string) { notes += text }}, func(row Row) error {
+			if row.Value != "12" || row.Problem != "" {
+				t.Errorf("%q gave %+v", file, row)
+			}
+			return nil
+		})
+		if err != nil || strings.Contains(notes, `"south" or its value "12"`) != noted {
+			t.Errorf("%q: %v, and the notes %q", file, err, notes)
+		}
+	}
+}
+
+func TestPlainTextAddedToUTF16IsNotSaved(t *testing.T) {
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		encode := func(text string) string {
+			file, _ := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String("key,value\na," + text)
+			return file
+		}
+		for _, added := range []string{"50", "\nb,34\n", "\r\nb,34\r\n", "é", " more!"} {
+			if got, err := read(encode("12")+added, Options{}); err == nil {
+				t.Errorf("%q gave %q", added, got)
+			}
+		}
+		for _, whole := range []string{"café", "вода", "ماء", "饮用水\r\n", "食物篮", "पानी", `"饮用水"`} {
+			if _, err := read(encode(whole), Options{}); err != nil {
+				t.Errorf("%q: %v", whole, err)
+			}
+		}
+	}
+}
+
 func utf16(ascii string) string {
 	return "\xff\xfe" + strings.Join(strings.Split(ascii, ""), "\x00") + "\x00"
 }

@@ -86,8 +86,8 @@ func TestARestoreBringsAllUsersOrWritesNoKey(t *testing.T) {
 
 func TestALimitedUsersBackupSaysSo(t *testing.T) {
 	u := user{t, meshtest.Start(t).Addr("base-0")}
-	u.script("ACL SETUSER app on nopass ~pub:* +@all", "OK")
-	for prefix, want := range map[string]bool{"": true, "pub:": false} {
+	u.script("ACL SETUSER app on nopass ~pub:* ~[A-Z2-7]* +@all", "OK")
+	for prefix, want := range map[string]bool{"": true, "p": true, "pub:": false} {
 		var notes strings.Builder
 		root := newRootCommand()
 		root.SetArgs([]string{"backup", filepath.Join(t.TempDir(), "backup.atoll"), "--prefix", prefix, "--user", "app", "--resp", u.addr})

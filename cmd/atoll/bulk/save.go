@@ -80,8 +80,7 @@ func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer,
 	if n, err = save(ctx, c, prefix, true, progress, w.Write); err != nil {
 		return n, err
 	}
-	_, err = c.DumpMany(ctx, prefix+rand.Text())
-	n.LacksKeys = errors.Is(err, client.ErrForbidden)
+	n.LacksKeys = hidesAny(ctx, c, prefix)
 	if prefix == "" {
 		allowed, err := saveUsers(ctx, c, w.Write)
 		if n.LacksUsers = !allowed; err != nil {
@@ -89,6 +88,15 @@ func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer,
 		}
 	}
 	return n, w.Close()
+}
+
+// hidesAny has to go by one random key on a node of release 0.4.
+func hidesAny(ctx context.Context, c *client.Client, prefix string) bool {
+	if reply, err := c.Do(ctx, "ATOLL.HIDES", prefix); err == nil {
+		return reply == true
+	}
+	_, err := c.DumpMany(ctx, prefix+rand.Text())
+	return errors.Is(err, client.ErrForbidden)
 }
 
 const backupTries = 10

@@ -16,6 +16,7 @@ var restoreCommands = []*command{
 	{name: "atoll.snapshot", arity: 1, kind: read, whole: true, history: takeSnapshot, run: (*conn).snapshot, summary: "Has a keeper remember all keys as they are now, and names that snapshot."},
 	{name: "atoll.dumpat", arity: -3, lastKey: 1, kind: read, history: pageOfSnapshot, run: (*conn).dumpAt, summary: "Is ATOLL.DUMP for a key as it was in a snapshot."},
 	{name: "atoll.release", arity: 2, lastKey: 1, kind: read, history: releaseSnapshot, run: (*conn).dropSnapshot, summary: "Drops a snapshot that is no longer needed."},
+	{name: "atoll.hides", arity: 2, run: (*conn).hidesAny, summary: "Says whether a key with a prefix could be hidden from this user."},
 	{name: "atoll.restoreif", arity: 4, lastKey: 1, kind: write, ops: restoreIfOps, summary: "Restores a conflict if the key is still at a version, and drops that version's value."},
 	{name: "atoll.restoreloser", arity: 3, lastKey: 1, kind: write, ops: restoreLoserOps, summary: "Restores a conflict, unless that would undo the restore of another."},
 	{name: "atoll.replace", arity: -3, kind: write, ops: replaceOps, summary: "Sets several keys, and keeps the values that it replaces as conflicts."},

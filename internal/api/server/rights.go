@@ -29,7 +29,7 @@ var groups = map[string]string{
 	"@geo":         namesOf(geoCommands),
 	"@stream":      namesOf(streamCommands),
 	"@blocking":    "xread xreadgroup",
-	"@read":        "atoll.watch atoll.status atoll.mesh atoll.clock",
+	"@read":        "atoll.watch atoll.status atoll.mesh atoll.clock atoll.hides",
 	"@write":       "flushdb flushall georadius georadiusbymember",
 	"@pubsub":      "subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe publish spublish pubsub",
 	"@connection":  "hello auth reset quit ping echo select client command readonly readwrite",
@@ -41,10 +41,11 @@ var groups = map[string]string{
 		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo time select publish spublish multi discard watch unwatch atoll.get atoll.peek
 		hset hmset hsetnx hdel hgetdel hincrby hincrbyfloat hget hmget hexists hstrlen hlen sadd srem smove spop scard sismember smismember
 		zadd zincrby zrem zpopmin zpopmax zcard zscore zmscore zrank zrevrank zcount zlexcount xadd xlen xdel xack xclaim xautoclaim`,
-	"get":  "atoll.get atoll.peek",
-	"set":  "atoll.setif",
-	"del":  "atoll.delif",
-	"exec": "atoll.exec",
+	"get":            "atoll.get atoll.peek",
+	"set":            "atoll.setif",
+	"del":            "atoll.delif",
+	"exec":           "atoll.exec",
+	"atoll.snapshot": "atoll.hides",
 }
 
 func namesOf(commands []*command) (names string) {

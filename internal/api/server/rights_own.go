@@ -36,7 +36,7 @@ var standsFor = map[string]func(args [][]byte) []string{
 	"atoll.get": nil, "atoll.peek": nil, "atoll.setif": nil, "atoll.delif": nil, "atoll.exec": nil, "atoll.once": nil,
 	// These touch no value.
 	"atoll.written": nil, "atoll.conflicted": nil, "atoll.snapshot": nil, "atoll.release": nil, "atoll.outcome": nil, "atoll.session": nil,
-	"atoll.receipt": nil, "atoll.unwatch": nil, "atoll.status": nil, "atoll.mesh": nil, "atoll.clock": nil, "atoll.forget": nil,
+	"atoll.receipt": nil, "atoll.unwatch": nil, "atoll.status": nil, "atoll.mesh": nil, "atoll.clock": nil, "atoll.hides": nil, "atoll.forget": nil,
 }
 
 func like(names ...string) func([][]byte) []string { return func([][]byte) []string { return names } }

@@ -93,7 +93,7 @@ func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer,
 // hidesAny has to go by one random key on a node of release 0.4.
 func hidesAny(ctx context.Context, c *client.Client, prefix string) bool {
 	if reply, err := c.Do(ctx, "ATOLL.HIDES", prefix); err == nil {
-		return reply == true
+		return reply != int64(0)
 	}
 	_, err := c.DumpMany(ctx, prefix+rand.Text())
 	return errors.Is(err, client.ErrForbidden)

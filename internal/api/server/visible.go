@@ -19,7 +19,11 @@ type window struct {
 // hidesAny goes by the user's patterns alone, so it tells nothing of which keys exist.
 func (c *conn) hidesAny(args [][]byte) {
 	takesAll := func(rest string) bool { return rest != "" && strings.Trim(rest, "*") == "" }
-	c.out.Bool(!slices.ContainsFunc(c.user.Reads, func(pattern string) bool { return slices.ContainsFunc(glob.After(pattern, string(args[1])), takesAll) }))
+	if slices.ContainsFunc(c.user.Reads, func(pattern string) bool { return slices.ContainsFunc(glob.After(pattern, string(args[1])), takesAll) }) {
+		c.out.Int(0)
+	} else {
+		c.out.Int(1)
+	}
 }
 
 // narrow keeps a scan within the first of the user's ranges of keys that it has yet to pass. It returns nil if there is no need.

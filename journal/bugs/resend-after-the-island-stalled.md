@@ -6,7 +6,7 @@
 
 **Cause.** A node counted only its own stalls as faults. A slow host was held to look like a satellite. But the node knows the round trip to its host and standby.
 
-**Fix.** It is a fault if requests are waiting, and none has been saved for 250 ms and twice that round trip (`guard/saving.go`). A long queue that keeps moving is none.
+**Fix.** It is a fault if requests are waiting, and none has been saved for 250 ms and twice that round trip (`guard/saving.go`). A long queue that keeps moving is none. Nor is an `ATOLL.OUTCOME` that waits for its roll, which the first version got wrong (`TestASlowQuestionIsNoStallOfTheIsland`).
 
 **Test.** `TestAResendIsKnownIfTheIslandSavedNothingForLongerThanItsDistanceExplains` counted twice without it. It also requires that the same wait on a long path costs no increment.
 

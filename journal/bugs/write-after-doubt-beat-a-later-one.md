@@ -10,6 +10,6 @@
 
 **Tests.** `TestAWriteAfterADoubtWaitsForItsKeysFloor` failed without it. `TestAFloorHoldsUpNoIncrementAndNoOtherKey` bounds it.
 
-**Cost.** A write to a key in doubt, and its pipeline, wait until 1.8 s after the uncertain one was sent. An answer that came by timeout is later than that already.
+**Cost.** A write to a key in doubt, and its pipeline, wait until 1.8 s after the uncertain one was sent. An answer that came by timeout is later than that already. One that would then have too little time to cross a long path gets `TRYAGAIN` at once, or it would end uncertain too.
 
 **Left.** A write on a connection with `IFLOST` is still stamped ahead, if its floor is from a lost connection or another node.

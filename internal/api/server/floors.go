@@ -56,13 +56,26 @@ func (c *conn) doubtWrite(turn session.Turn, ops []record.Op) {
 	}
 }
 
-// awaitsFloor reports whether a write must wait for the clock to pass one. A sum beats nothing, whatever its stamp.
+// awaitsFloor reports whether a write must wait for the clock to pass one. It refuses a write that would then have no time to be answered.
 func (c *conn) awaitsFloor(k *call, ops []record.Op) bool {
 	deadline := k.arrived + c.server.hold
 	if c.taken.Floor == 0 && len(c.taken.Keys) == 0 && !c.server.floors.any(c.now) || c.now >= deadline {
 		return false
 	}
-	wait := c.waitFor(c.taken.Floor)
+	wait := c.waitForKeys(ops)
+	if trip := c.server.cfg.WriteTrip; wait > 0 && trip != nil && c.now+wait+trip()*3/2 > deadline {
+		k.refusal = "TRYAGAIN " + order.AfterDoubt
+		return false
+	}
+	wait = max(wait, c.waitFor(c.taken.Floor))
+	if c.floorAt = min(c.now+wait, deadline); wait > 0 {
+		c.wakeBy(c.floorAt)
+	}
+	return wait > 0
+}
+
+// waitForKeys leaves out sums, which beat nothing whatever their stamps.
+func (c *conn) waitForKeys(ops []record.Op) (wait time.Duration) {
 	for i := range ops {
 		if op := &ops[i]; op.Kind.ChangesValue() && !op.Kind.Adds() && !op.Kind.MovesStock() {
 			wait = max(wait, c.waitFor(c.server.floors.of(op.Key, c.now)))
@@ -71,10 +84,7 @@ func (c *conn) awaitsFloor(k *call, ops []record.Op) bool {
 			}
 		}
 	}
-	if c.floorAt = min(c.now+wait, deadline); wait > 0 {
-		c.wakeBy(c.floorAt)
-	}
-	return wait > 0
+	return wait
 }
 
 // waitFor is 0 for a floor from another island's clock. That may be days away, so it does lift writes.

@@ -8,38 +8,43 @@ import (
 	"atoll/internal/island/order"
 )
 
+// doubt has a write end uncertain, with a floor that is so many milliseconds ahead.
+func (f *fake) doubt(write string, ahead int64) (_ *client, floor int64) {
+	f.stall()
+	defer f.resume()
+	c := f.dial()
+	c.send(write)
+	f.awaitOps(1)
+	r, now := f.takeWaiting(), f.MeshTime(f.Now())
+	r.Ops[0].Turn = session.Turn{At: now, Ceiling: now + ahead}
+	r.Done(order.Outcome{Fate: order.Uncertain})
+	c.expect("-UNCERTAIN...")
+	return c, now + ahead
+}
+
+func TestAWriteThatWouldEndUncertainForItsWaitIsRefused(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute, WriteTrip: func() time.Duration { return 30 * time.Second }})
+	c, _ := f.doubt("SET k 1", 40_000)
+	c.script("SET k 2", "-TRYAGAIN...")
+}
+
 // Its stamp would be ahead of the clock, and would beat what another island writes later.
 func TestAWriteAfterADoubtWaitsForItsKeysFloor(t *testing.T) {
 	for _, sameConn := range []bool{false, true} {
 		f := start(t, Config{})
-		f.stall()
-		c := f.dial()
-		c.send("SET k doubted")
-		f.awaitOps(1)
-		r, now := f.takeWaiting(), f.MeshTime(f.Now())
-		r.Ops[0].Turn = session.Turn{At: now, Ceiling: now + 300}
-		r.Done(order.Outcome{Fate: order.Uncertain})
-		c.expect("-UNCERTAIN...")
-		if f.resume(); !sameConn {
+		c, floor := f.doubt("SET k 1", 300)
+		if !sameConn {
 			c = f.dial()
 		}
-		if c.script("SET k next", "+OK"); f.MeshTime(f.Now()) < now+300 {
-			t.Errorf("on the same connection: %v. It was saved %d ms after the doubt", sameConn, f.MeshTime(f.Now())-now)
+		if c.script("SET k next", "+OK"); f.MeshTime(f.Now()) < floor {
+			t.Errorf("on the same connection: %v. It was saved %d ms early", sameConn, floor-f.MeshTime(f.Now()))
 		}
 	}
 }
 
 func TestAFloorHoldsUpNoIncrementAndNoOtherKey(t *testing.T) {
 	f := start(t, Config{Timeout: time.Minute})
-	f.stall()
-	c := f.dial()
-	c.send("SET k 1")
-	f.awaitOps(1)
-	r, now := f.takeWaiting(), f.MeshTime(f.Now())
-	r.Ops[0].Turn = session.Turn{At: now, Ceiling: now + 40_000}
-	r.Done(order.Outcome{Fate: order.Uncertain})
-	c.expect("-UNCERTAIN...")
-	f.resume()
+	c, _ := f.doubt("SET k 1", 40_000)
 	c.script("INCR k", ":1", "SET other 1", "+OK")
 }
 

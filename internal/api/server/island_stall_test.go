@@ -3,6 +3,8 @@ package server
 import (
 	"testing"
 	"time"
+
+	"atoll/internal/island/order"
 )
 
 // The node itself keeps running. Its host is lost or cut off, or a disk hangs. A long way to the host is no such fault.
@@ -18,4 +20,20 @@ func TestAResendIsKnownIfTheIslandSavedNothingForLongerThanItsDistanceExplains(t
 		f.resume()
 		f.dial().script("INCR a", want)
 	}
+}
+
+// A question can wait for a roll of all nodes, while the island is saving as usual.
+func TestASlowQuestionIsNoStallOfTheIsland(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute, WriteTrip: func() time.Duration { return clientTimeout / 4 }})
+	f.stall()
+	f.dial().send("ATOLL.OUTCOME id")
+	f.awaitOps(1)
+	defer f.takeWaiting().Done(order.Outcome{Fate: order.Refused})
+	time.Sleep(clientTimeout)
+	c := f.dial()
+	c.send("INCR a")
+	f.awaitOps(1)
+	c.Close()
+	f.resume()
+	f.dial().script("INCR a", ":2")
 }

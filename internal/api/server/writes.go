@@ -59,6 +59,7 @@ func (c *conn) start(k *call) bool {
 		k.refusal = refusal
 	case c.awaitsToken() || c.awaitsRead(ops) || c.awaitsFloor(k, ops) || c.awaitsUsers(k):
 		return false
+	case k.refusal != "":
 	case c.now >= deadline:
 		k.refusal = "TRYAGAIN the write ran out of time behind earlier commands"
 	case c.unread() > c.share(maxUnreadBytes) && c.clogged():
@@ -140,10 +141,15 @@ func (c *conn) takeOff(f *flight, noted uint64) {
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
 	wave := c.server.flying.join()
-	c.server.resends.Saving.Start(c.server.backend.Now())
+	asks := f.request.Ops[0].Kind == record.Ask // which can take long with no fault
+	if !asks {
+		c.server.resends.Saving.Start(c.server.backend.Now())
+	}
 	f.request.Done = func(outcome order.Outcome) {
 		now := c.server.backend.Now()
-		c.server.resends.Saving.End(now, outcome.Fate == order.Saved)
+		if !asks {
+			c.server.resends.Saving.End(now, outcome.Fate == order.Saved)
+		}
 		c.server.writeBytes.Add(-weight)
 		c.server.rivals.Ended(noted, f.request.Ops, outcome.Results, outcome.Fate == order.Uncertain)
 		if outcome.Fate != order.Saved {

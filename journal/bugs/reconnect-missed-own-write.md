@@ -23,3 +23,13 @@ All new connections share the next proof, and the requests of one HTTP connectio
   A model-run tester of apps tried to refute this, and found that it stands in general, but is not the only cure. The mesh could learn beforehand that one address has connections with no token to two nodes, and make only that machine's reads wait for a proof.
   That fails for an app that reaches one node by loopback, or has several addresses, and every read of such a machine would wait up to 100 ms and a round trip. It was not built.
 - A first read that waits out the lease, since no proof comes. It is served as before. As that tester showed, this is a choice and no impossibility: the node knows that no proof came, and could say `STALE`. But every new connection would then lose the reads that its lease allows in an election.
+
+## A first read with no proof, closed later
+
+**Fix.** It waits for the proof or gets `STALE`. After 2 s the lease itself covers the moment of the connection. The three early exits are gone: after 1.2 s, after half of the timeout, and when the lease was about to end.
+
+**Tests.** `TestAFirstReadWithNoProofIsRefused` and `TestANewConnectionWithNoProofWaitsOutTheLease` fail without it.
+
+**Cost.** In an election, a new connection's first read waits for the new host.
+
+**Failed on the way.** With a timeout of 500 ms and the host 600 ms away, 0 of 10 first reads were served with no fault (`first-read-outlasts-timeout`). No proof can come in time there, since a node cannot tell how a round trip divides. Such a node now takes both ways to be equal, and serves 10 of 10 in 0.43 s. On a path that is slower downwards it can still miss a write.

@@ -2,9 +2,16 @@ package server
 
 import (
 	"sync/atomic"
+	"time"
 
 	"atoll/internal/island/fresh"
-	"atoll/internal/role/cache"
+	"atoll/internal/island/order"
+)
+
+const (
+	noProof = "this node has no recent proof that its data is fresh"
+	// aloneCheck is how often a first read looks whether waiting is still of use.
+	aloneCheck = 100 * time.Millisecond
 )
 
 // A client that reconnects may have written, or read, on another node a moment ago. With no token
@@ -15,11 +22,11 @@ type arrival struct {
 	caughtUp *atomic.Bool // an HTTP connection's requests share one
 }
 
-// awaitsProof reports whether a read must wait for that. Half of its time is left for the read itself.
+// awaitsProof reports whether a read must wait for that. One that runs out of time gets a refusal.
+// Once the connection is as old as a lease, every fresh read has it.
 func (c *conn) awaitsProof(k *call) bool {
 	b, a := c.server.backend, &c.firstRead
-	until := min(c.opened+fresh.MaxAge-cache.LeaseMargin, k.arrived+c.server.hold/2)
-	if a.spared || c.now >= until {
+	if a.spared || c.now >= c.opened+fresh.MaxAge {
 		return false
 	}
 	if a.caughtUp == nil {
@@ -28,16 +35,27 @@ func (c *conn) awaitsProof(k *call) bool {
 			a.caughtUp = &caller.caughtUp
 		}
 	}
-	if a.caughtUp.Load() || b.Store() != nil && !b.Fresh(c.now+cache.LeaseMargin) {
+	if a.caughtUp.Load() {
 		return false
 	}
 	if !a.asked {
 		a.asked = true
-		b.CatchUp(c.opened, func() {
+		b.CatchUp(c.opened, c.server.hold, func() {
 			a.caughtUp.Store(true)
 			c.sock.wake()
 		})
 	}
-	c.wakeBy(min(c.now+cache.LeaseMargin/2, until))
-	return !a.caughtUp.Load()
+	switch deadline := k.arrived + c.server.hold; {
+	case a.caughtUp.Load():
+		return false
+	case b.Hopeless():
+		k.refusal = "STALE " + order.Alone
+	case c.now >= deadline:
+		k.refusal = "STALE " + noProof
+	default:
+		c.wakeBy(min(c.now+aloneCheck, deadline))
+		return true
+	}
+	c.sock.wake()
+	return true
 }

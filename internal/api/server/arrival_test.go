@@ -1,8 +1,11 @@
 package server
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"atoll/internal/island/fresh"
 )
 
 func TestOnlyTheFirstReadOfAConnectionWithNoTokenWaitsToCatchUp(t *testing.T) {
@@ -33,6 +36,18 @@ func TestAFirstReadIsAnsweredWithinAShortTimeout(t *testing.T) {
 	c.send("GET k")
 	if c.reply(); time.Since(began) > 1700*time.Millisecond {
 		t.Errorf("it took %v", time.Since(began))
+	}
+}
+
+func TestAFirstReadWithNoProofIsRefused(t *testing.T) {
+	f := start(t, Config{Timeout: 50 * time.Millisecond})
+	arrivals := make(chan func(), 1)
+	f.arrivals.Store(&arrivals)
+	began := time.Now()
+	c := f.dial()
+	c.send("GET k")
+	if got := c.reply(); !strings.Contains(got, "STALE") && time.Since(began) < fresh.MaxAge {
+		t.Errorf("got %q", got)
 	}
 }
 

@@ -31,7 +31,9 @@ func (c *conn) flushKeys(args [][]byte) {
 	c.now = b.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), c.server.backstop)
 	defer cancel()
-	await(ctx, func(done func(bool)) { b.CatchUp(c.now, func() { done(true) }) })()
+	if !b.Hopeless() {
+		await(ctx, func(done func(bool)) { b.CatchUp(c.now, c.server.hold, func() { done(true) }) })()
+	}
 	first, _ := c.server.flushedTo.Load().(string)
 	deleted, from, wrapped := 0, first, false
 	list := func(query *store.Query) (cache.Answer, bool) {

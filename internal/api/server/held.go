@@ -18,7 +18,7 @@ type want struct {
 // refuseOrHold deals with a call that the node cannot serve now. It holds the
 // call while there is time and hope, and reports whether it has refused it.
 func (c *conn) refuseOrHold(k *call, code string) bool {
-	patience, reason := c.server.hold, "this node has no recent proof that its data is fresh"
+	patience, reason := c.server.hold, noProof
 	atomic := k.is(read) && k.atomic()
 	if atomic && c.server.backend.Fresh(c.now) {
 		reason = "this node is " + phrase.FillingGap + " in its data, so it can only read one key at a time"

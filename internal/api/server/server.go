@@ -53,7 +53,7 @@ type Backend interface {
 	// Read calls r.Done once, by r.Deadline. It checks freshness and r.Need itself.
 	Read(r *cache.Read)
 	// CatchUp calls done once reads will show all that was saved before a time, or there is no use in waiting.
-	CatchUp(at time.Duration, done func())
+	CatchUp(at, within time.Duration, done func())
 	// Store is nil while reads must go through Read. Fresh and Held come first.
 	Store() *store.Store
 	// Serving reports whether the node answers reads, in either way.

@@ -176,17 +176,17 @@ func (s *Standstill) OnTally(peer string, r *wire.Reader) error {
 
 // Keeper names a node whose copy has all that a current tally calls for, or is "".
 func (s *Standstill) Keeper(now time.Duration) string {
-	if !current(now, s.Barrier.stillAt(s.Barrier.still.records)) {
+	if !current(now, s.Barrier.StillAt(s.Barrier.still.records)) {
 		return ""
 	}
 	return s.keeper
 }
 
 // Tallied reports whether a copy has all that the last tally found.
-func (b *Barrier) Tallied(held frontier.Frontier) bool { return b.stillAt(held) != never }
+func (b *Barrier) Tallied(held frontier.Frontier) bool { return b.StillAt(held) != never }
 
-// stillAt is AsOf by the last tally.
-func (b *Barrier) stillAt(held frontier.Frontier) time.Duration {
+// StillAt is AsOf by the last tally.
+func (b *Barrier) StillAt(held frontier.Frontier) time.Duration {
 	if b.still.at == 0 || !held.Covers(b.still.records) {
 		return never
 	}
@@ -200,7 +200,7 @@ func (b *Barrier) atStandstill(held frontier.Frontier) bool {
 
 // Tally judges a copy by the last tally, which holds whatever epoch the node follows.
 func (l *Lease) Tally(b *Barrier, held frontier.Frontier, whole bool) {
-	at := b.stillAt(held)
+	at := b.StillAt(held)
 	if !whole || at <= l.begunAt {
 		at = never
 	} else if b.atStandstill(held) && held.Covers(l.joining) {

@@ -32,7 +32,7 @@ func (b *Barrier) AsOf(held frontier.Frontier) time.Duration {
 
 // Passes reports whether a read may be answered from a copy.
 func (b *Barrier) Passes(now time.Duration, held frontier.Frontier) bool {
-	return current(now, b.AsOf(held)) && !b.lacks(held, b.excuses.ended()) || current(now, b.stillAt(held))
+	return current(now, b.AsOf(held)) && !b.lacks(held, b.excuses.ended()) || current(now, b.StillAt(held))
 }
 
 // Passable reports whether any copy could pass.
@@ -46,7 +46,7 @@ func (b *Barrier) Counting(now time.Duration) bool {
 // Best is AsOf for a copy that has all that is in reach.
 func (b *Barrier) Best() time.Duration {
 	if b.bestFor != b.changes {
-		b.best, b.bestFor = max(b.AsOf(b.reach), b.stillAt(b.still.records)), b.changes
+		b.best, b.bestFor = max(b.AsOf(b.reach), b.StillAt(b.still.records)), b.changes
 	}
 	return b.best
 }

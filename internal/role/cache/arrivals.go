@@ -7,9 +7,6 @@ import (
 	"atoll/internal/island/fresh"
 )
 
-// LeaseMargin is the part of a lease that is not spent on waiting for a better proof. A read that the lease allows is then not lost.
-const LeaseMargin = 200 * time.Millisecond
-
 // arrivals are new connections that wait for the source to have all that was saved before they were made.
 type arrivals struct {
 	arrived []arrival
@@ -21,7 +18,7 @@ type arrival struct {
 	done func()
 }
 
-// CatchUp calls done once reads will show all that the island had saved at a time, or once waiting for that could cost a read.
+// CatchUp calls done once reads will show all that the island had saved at a time, or be refused. That is so within MaxAge.
 func (f *Front) CatchUp(at time.Duration, done func()) {
 	f.arrived = append(f.arrived, arrival{at, done})
 }
@@ -38,9 +35,9 @@ func (f *Front) stepArrivals(now time.Duration) {
 	if len(f.arrived) == 0 {
 		return
 	}
-	asOf, hopeless := f.asOf(), f.hopeless || !f.Barrier.Passable(now+LeaseMargin)
+	asOf := max(f.asOf(), f.Barrier.StillAt(f.Held()))
 	f.arrived = slices.DeleteFunc(f.arrived, func(a arrival) bool {
-		over := asOf >= a.at || hopeless || now+LeaseMargin >= a.at+fresh.MaxAge
+		over := asOf >= a.at || now >= a.at+fresh.MaxAge
 		if over {
 			a.done()
 		}

@@ -23,16 +23,18 @@ func TestANewConnectionWaitsForWhatWasSavedBeforeIt(t *testing.T) {
 	}
 }
 
-func TestANewConnectionWaitsNoLongerThanTheLeaseAllows(t *testing.T) {
+func TestANewConnectionWithNoProofWaitsOutTheLease(t *testing.T) {
 	s := newSite(t, DefaultMemory)
 	s.cache.unproved, s.first.unproved = true, true
 	s.run(stepTime)
 	done := false
 	s.cache.CatchUp(s.now, func() { done = true })
-	for end := s.now + fresh.MaxAge; !done && s.now < end; {
+	for end := s.now + fresh.MaxAge; !done && s.now <= end; {
 		s.run(stepTime)
 	}
-	s.cache.want("k", "old")
+	if a := s.cache.begin(get("k"))(); !done || a.Refusal == "" {
+		t.Errorf("the wait has ended: %v, and the read gets %+v", done, a)
+	}
 }
 
 func TestAPeekCountsTheAgeOfTheAnswerThatItRemembers(t *testing.T) {

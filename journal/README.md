@@ -34,6 +34,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [An origin is a baton that the standby hands on](decisions/origins.md)
 - [The standby syncs first, and its marks settle every write](decisions/standby-first.md)
 - [The standby is in the host's site](decisions/standby-place.md)
+- [An OK at the host's site waits for another site](decisions/offsite-ok.md)
 - [An answer counts only if the next host built on its write](decisions/an-answer-counts-only-if-built-on.md)
 - [A tail that turns up late gets no answers](decisions/late-tails.md)
 - [Batches: a short gap, no coalescing, light compression](decisions/batches.md)
@@ -481,6 +482,7 @@ By the name of the file.
 - [Retiring nodes by the manual lost writes](bugs/retiring-loses-writes.md)
 - [A retried renewal undid another app's DEL](bugs/retried-renewal-undid-a-logout.md)
 - [A node that restarted showed less than it had](bugs/returns-with-less.md)
+- [A node that crashed went back on its last 2 s](bugs/crash-forgot-what-was-shown.md)
 - [A revoked administrator kept its connection](bugs/revoked-admin-stayed-connected.md)
 - [Nodes too small for the store stopped new keys, or their own reads](bugs/room-small-nodes.md)
 - [A rough trim was refused for good](bugs/rough-trim-was-refused-for-good.md)

@@ -1,4 +1,4 @@
-# Reads miss a write whose holders are frozen (open)
+# Reads miss a write whose holders are frozen (open behind a thin link)
 
 **Found by** a model-run tester with a record of all requests (`test/cases/fresh-reads/frozen-holders.py`).
 
@@ -25,3 +25,13 @@ F gets the same packets in both: all up to T, and none after. A write is saved b
 **Considered, and not built.** A site whose link lags could be sent the hashes of the waiting keys ahead of the feed, and refuse those keys for the split. That would pass the case, in which the link still has room for them.
 But F cannot tell frozen holders from a radio that fades and then drops, and the keys that wait in a lagging feed are the busiest. With the load of the `thin-host` drill, one second's writes
 touch the keys of 47% of all reads (computed from its Zipf weights, as if all sites shared them). They would be refused until the heal, and a counter is never set anew. That is the blackout which the waiver exists to prevent, for values that the split makes old within seconds anyway.
+
+## Fixed for sites that keep up
+
+**Fix.** A keeper of the host's site [holds each `OK` until another site has the write](../decisions/offsite-ok.md). That also covers the loss of the host's site.
+
+**Tests.** `TestASiteThatFreezesJustAfterAnOKLeavesItsWriteWithTheOthers` and `TestAWriteOutlastsTheLossOfTheHostsSiteJustAfterItsOK` fail without it. The case now holds.
+
+**Cost.** One round trip to the nearest other site, and at most 0.8 s, for the writes of the host's site only. In the simulator, with 30 ms syncs and a radio of 100 ms, a write on the host went from about 57 to 161 ms.
+
+**Left.** Every other site is behind a thin or full link (`test/cases/fresh-reads/frozen-holders-behind-a-thin-link.py`). The decision has the attempt that failed.

@@ -34,3 +34,5 @@ This part is argued, apart from the counts above.
 ## Choice
 Near. The promise is to outlast the loss of a machine, and a site that is cut off comes back with its disks. The far one
 would make every write 11 to 23 ms slower at p50, and tidewater's outages longer, for a third of the uncertain answers at one kind of event.
+
+The risk of the near standby was later met in [another way](offsite-ok.md).

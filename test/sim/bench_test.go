@@ -51,11 +51,18 @@ func scriptSeeds() uint64 { return max(1, *seedCount/20) }
 // save writes through a node until the write is saved.
 func (b bench) save(node string, ops ...record.Op) {
 	b.t.Helper()
+	b.untilSaved(node, func(done func(bool)) {
+		b.Machine(node).Write(&order.Request{Ops: slices.Clone(ops), Done: func(o order.Outcome) { done(o.Fate == order.Saved) }})
+	})
+}
+
+func (b bench) untilSaved(node string, try func(done func(saved bool))) {
+	b.t.Helper()
 	saved, busy := false, false
 	if !b.RunUntil(5*time.Second, func() bool {
 		if !saved && !busy {
 			busy = true
-			b.Machine(node).Write(&order.Request{Ops: slices.Clone(ops), Done: func(o order.Outcome) { saved, busy = o.Fate == order.Saved, false }})
+			try(func(ok bool) { saved, busy = ok, false })
 		}
 		return saved
 	}) {

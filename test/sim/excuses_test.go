@@ -55,11 +55,16 @@ func keepersAtRest(t *testing.T, mesh string) bench {
 	return b
 }
 
-// heldUpWrite saves a write in site a that takes over 8 s to reach site b.
-func heldUpWrite(t *testing.T) (bench, *savedWrite) {
+func withFullRadio(t *testing.T) bench {
 	b := keepersAtRest(t, slowRadio)
 	b.Burst(b.Machine("a-0"), bytesIn(10*time.Second, 1))
 	b.Run(300 * time.Millisecond)
+	return b
+}
+
+// heldUpWrite saves a write in site a that takes over 8 s to reach site b.
+func heldUpWrite(t *testing.T) (bench, *savedWrite) {
+	b := withFullRadio(t)
 	return b, b.saveInA("k")
 }
 
@@ -173,7 +178,8 @@ func TestAHostsDeathExcusesNothingThatAShortBreakOrAFreezeHeldUp(t *testing.T) {
 		"long freeze":  func(b bench) { b.pauseEach(3*time.Second, "b-1") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			b, _ := heldUpWrite(t)
+			b := withFullRadio(t)
+			b.send("a-0", setOp("k", "new")) // its OK would wait for the radio
 			fault(b)
 			b.Run(20 * time.Millisecond)
 			s := b.saveInA("later")

@@ -32,7 +32,9 @@ var farReaders = []string{"b-1", "b-4"}
 func (b bench) burst(node string, n int) {
 	b.overdraw(n * 60 << 10)
 	for i := range n {
-		b.set(node, fmt.Sprint("big", i), string(check.AppendValue(nil, uint32(i), check.FirstID, 60<<10)))
+		b.untilSaved(node, func(done func(bool)) {
+			b.setAtSite(node, fmt.Append(nil, "big", i), check.AppendValue(nil, uint32(i), check.FirstID, 60<<10), done)
+		})
 	}
 }
 

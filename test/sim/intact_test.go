@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/data/record"
-	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 )
 
@@ -42,14 +40,14 @@ func TestSeveralKeysShowNoWriteWithoutTheOnesBeforeIt(t *testing.T) {
 		}
 		var write func(i int)
 		write = func(i int) {
-			b.Machine("a-2").Write(&order.Request{Ops: []record.Op{{Kind: record.Set, Key: keys[i], Value: keys[i]}}, Done: func(o order.Outcome) {
-				if o.Fate == order.Saved {
+			b.setAtSite("a-2", keys[i], keys[i], func(saved bool) {
+				if saved {
 					i++
 				}
 				if i < len(keys) {
 					b.After(10*ms, func() { write(i) })
 				}
-			}})
+			})
 		}
 		write(0)
 		b.After(300*ms, func() { b.Kill(b.Machine("b-0"), true) })

@@ -162,6 +162,21 @@ func TestASiteThatRestartsAsAThinLinkDiesShowsNothingOlder(t *testing.T) {
 	})
 }
 
+func TestAKeeperThatCrashesBehindAThinLinkDoesNotGoBackOnItsWrite(t *testing.T) {
+	underPeak(t, deadEnd(5), func(b bench, p *Peak) {
+		m := b.Machine("isle-0")
+		b.set(m.ID, "ours", "old")
+		b.thin()
+		b.awaitInstant("it serves through another", func() bool { return m.Node.Store() == nil })
+		b.set(m.ID, "ours", "new")
+		b.killAll(b.machines[m.index:]...)
+		b.Do("{do: link, name: yard-isle, up: false}")
+		b.startAll(scenario.DiskKept, b.machines[m.index:]...)
+		b.servesOnly(m.ID, "ours", "new", 6*time.Second)
+		b.widen()
+	})
+}
+
 func TestThinLinksThatComeAndGoAmongOtherFaults(t *testing.T) {
 	underPeak(t, deadEnd(4), func(b bench, p *Peak) {
 		for range 4 {

@@ -155,3 +155,70 @@ func TestRestartsInAMergeBindNoKeeperToTheOtherSidesWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestACacheThatCrashesAsItShowsAValueDoesNotGoBackInAnotherIsland(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.splitWithOld("[[a], [b]]")
+		b.set("b-4", "calm", "1")
+		b.set("b-4", "k", "new")
+		b.Kill(b.Machine("b-4"), true)
+		b.Do("{do: split, sides: [[a, b-4], [rest]]}")
+		b.Start(b.Machine("b-4"), scenario.DiskKept)
+		b.servesOnly("b-4", "k", "new", 8*time.Second)
+		b.set("b-4", "plain", "still saved")
+		b.Do("{do: heal}")
+		b.awaitValues("k", "new")
+	})
+}
+
+func TestASiteThatLosesItsPowerAndItsLinkTogetherServesOnItsCaches(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("b-4", "k", "new")
+		b.killAll(b.machines[3:]...)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.startAll(scenario.DiskKept, b.machines[3:]...)
+		b.Run(6 * time.Second)
+		b.wantOn([]string{"b-4"}, "k", "new")
+		b.Do("{do: heal}")
+	})
+}
+
+// crashAtTheHostsSite has the cache a-4 show a value after its site's link has failed, and then start at the other site.
+func (b bench) crashAtTheHostsSite(show func()) {
+	b.Run(6 * time.Second)
+	b.set("a-4", "k", "old")
+	b.Run(3 * time.Second)
+	b.Do("{do: split, sides: [[a], [b]]}")
+	show()
+	b.Kill(b.Machine("a-4"), true)
+	b.Do("{do: split, sides: [[b, a-4], [rest]]}")
+	b.Run(5 * time.Second)
+	b.Start(b.Machine("a-4"), scenario.DiskKept)
+}
+
+func TestACacheOfTheHostsSiteThatCrashesInASplitDoesNotGoBackAtAnother(t *testing.T) {
+	onSeeds(t, poweredSites, idle(), func(b bench) {
+		b.crashAtTheHostsSite(func() {
+			b.Run(4 * time.Second)
+			b.set("a-4", "k", "new")
+		})
+		b.servesOnly("a-4", "k", "new", 6*time.Second)
+		b.Do("{do: heal}")
+	})
+}
+
+// That looks like a power cut of its whole site, after which it must serve through the other.
+func TestOpenACacheOfTheHostsSiteThatCrashesAsItsLinkFailsGoesBack(t *testing.T) {
+	t.Parallel()
+	unjudged(t, poweredSites, idle(), func(b bench) {
+		b.crashAtTheHostsSite(func() {
+			b.send("a-0", setOp("k", "new"))
+			b.Run(100 * ms)
+			b.wantRead("a-4", "k", "new")
+		})
+		b.Run(5 * time.Second)
+		got := b.values(b.Machine("a-4"), "k")
+		b.expectFailure(len(got) > 0 && got[0] == "old", "a-4 has shown the new value, and gives %v", got)
+	})
+}

@@ -23,13 +23,20 @@ func TestRequestsThatWaitAtALostHostRunOnceAtTheNext(t *testing.T) {
 				m.Write(&order.Request{Ops: []record.Op{op}, Session: uint32(2*i + j), Done: func(o order.Outcome) { outcomes[string(op.Key)] = o }})
 			}
 		}
-		if b.Run(150 * ms); len(outcomes) != 100 || outcomes["plain99"].Results == nil {
-			b.t.Fatalf("%d writes have ended while the holders are silent, and not just the 100 plain ones", len(outcomes))
+		b.Run(150 * ms)
+		for i, increment := range addToEach(1) { // the OKs of the plain ones wait for site b
+			_, saved := m.Node.Store().Get(nil, fmt.Append(nil, "plain", i))
+			if _, ended := outcomes[string(increment.Key)]; ended || !saved {
+				b.t.Fatalf("while the holders are silent, increment %d has ended: %v, and its plain SET is saved: %v", i, ended, saved)
+			}
 		}
 		b.Kill(b.Machine("a-0"), false)
 		b.Do("{do: link, name: ab, up: true}")
 		b.Run(commandLimit)
-		for _, op := range addToEach(1) {
+		for i, op := range addToEach(1) {
+			if o := outcomes[fmt.Sprint("plain", i)]; o.Results == nil {
+				b.t.Fatalf("plain SET %d ended as %+v", i, o)
+			}
 			if o := outcomes[string(op.Key)]; o.Fate == order.Refused {
 				b.insist("a-2", op)
 			} else if len(o.Results) != 1 || o.Results[0].Number != 6 {

@@ -488,7 +488,7 @@ components:
     Delay:
       type: object
       properties:
-        kind: {type: string, enum: [waiting, link, link_queue, processor, sync]}
+        kind: {type: string, enum: [waiting, link, link_queue, processor, sync, other_site]}
         node: {type: string, description: "For a link, the end at which the write enters it."}
         what: {type: string, description: The same in words.}
         ms: {type: number}

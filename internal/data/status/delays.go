@@ -22,10 +22,11 @@ const (
 	LinkQueue = "link_queue" // the rest of its round trip, and the wait to be sent
 	Processor = "processor"  // the gaps in a node's loop
 	Sync      = "sync"
+	OtherSite = "other_site" // at the host's site, the wait until another has the write
 )
 
 // DelayKinds lists them.
-var DelayKinds = []string{Waiting, Distance, LinkQueue, Processor, Sync}
+var DelayKinds = []string{Waiting, Distance, LinkQueue, Processor, Sync, OtherSite}
 
 const (
 	// slowWriteMS is well over a write across a few radios, and under one across a satellite.
@@ -64,15 +65,19 @@ func (s *Status) WorstDelay() Delay {
 }
 
 // WriteSummary gives a write's time and its largest part.
-func (s *Status) WriteSummary() string {
-	worst := s.WorstDelay()
+func (s *Status) WriteSummary() string { return s.summaryWith(s.WorstDelay()) }
+
+func (s *Status) summaryWith(worst Delay) string {
 	return fmt.Sprintf("about %.0f ms, of which %.0f ms is %s", s.WriteMS(), worst.MS, worst.What)
 }
 
 // slowBy is the message of a rule for writes that are slow mostly for one kind of delay.
 func slowBy(kind string) func(*Status) string {
 	return func(s *Status) string {
-		return when(s.WritesAreSlow() && s.WorstDelay().Kind == kind, "A write through this node takes "+s.WriteSummary()+".")
+		// No operator can shorten the way to another site.
+		rest := &Status{WriteTime: slices.DeleteFunc(slices.Clone(s.WriteTime), func(d Delay) bool { return d.Kind == OtherSite })}
+		worst := rest.WorstDelay()
+		return when(rest.WritesAreSlow() && worst.Kind == kind, "A write through this node takes "+s.summaryWith(worst)+".")
 	}
 }
 
@@ -97,7 +102,8 @@ func (l Link) full() bool { return l.Thin || l.Crammed || l.QueueMS > slowSyncMS
 
 func fullLinks(s *Status) string {
 	return cmp.Or(slowBy(LinkQueue)(s), naming("Full, so that writes queue: ", s.Links, func(l Link) string {
-		return when(l.InUse && l.QueueMS > slowWriteMS || l.lossy() && l.full(), fmt.Sprintf("%s to %s (%.0f ms)", l.FromSite, l.ToSite, l.QueueMS))
+		lags := slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Behind > 0 && (site.Name == l.FromSite || site.Name == l.ToSite) })
+		return when(l.InUse && l.QueueMS > slowWriteMS || (l.lossy() || l.InUse && lags) && l.full(), fmt.Sprintf("%s to %s (%.0f ms)", l.FromSite, l.ToSite, l.QueueMS))
 	}))
 }
 

@@ -89,4 +89,5 @@ const (
 
 	KindLongTurn  // package member
 	KindUserMarks // package users, from wire version 7
+	KindOffsite   // package member, only up and down the tree
 )

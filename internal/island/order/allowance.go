@@ -61,7 +61,7 @@ func (q *Requester) allot(now, roundTrip time.Duration) {
 		return from + (to-from)*min(elapsed.Seconds()/within.Seconds(), 1)
 	}
 	a.rate = towards(a.rate, float64(a.saved)/elapsed.Seconds(), smoothing)
-	took := max(roundTrip, time.Duration(q.answerTime))
+	took := max(roundTrip, time.Duration(q.answerTime)) + q.offsite.takes
 	if a.quickest = min(a.quickest, took); a.rate < usualRate { // so a slow disk counts, but not a flood's first moments
 		a.quickest = time.Duration(towards(float64(a.quickest), float64(took), forgetLimit))
 	}

@@ -43,7 +43,7 @@ type heldAnswer struct {
 
 // Applied answers the requests in a batch that this node now holds.
 func (q *Requester) Applied(now time.Duration, b record.Batch) {
-	if len(q.current.calls) == 0 && len(q.earlier) == 0 {
+	if q.offsite.note(now, b.Range); len(q.current.calls) == 0 && len(q.earlier) == 0 {
 		return
 	}
 	for a := range b.AnswersTo(q.holdsTicket) {
@@ -103,7 +103,7 @@ func (q *Requester) take(now time.Duration, s *series, a record.Answer, batch fr
 	} else {
 		saved := s.saved
 		saved.Results = a.Results
-		q.answer(c, saved)
+		q.answerFrom(now, c, saved, batch)
 	}
 	c.Request, c.encoded = nil, nil // an older call may keep it in the series
 	s.trim()

@@ -45,6 +45,7 @@ type Requester struct {
 
 	open, openBytes int // unanswered requests
 	Floors          Floors
+	offsite         offsite
 
 	sender
 	now     time.Duration // of the last Step
@@ -132,6 +133,8 @@ type Route struct {
 	// HostHolds is what the host has at the least.
 	HostHolds frontier.Frontier
 	Coming    Coming
+	// Offsite says that an OK must wait until another site has the write.
+	Offsite bool
 }
 
 // NewRequester returns a Requester with no epoch to send to.
@@ -156,7 +159,10 @@ func (q *Requester) Submit(now time.Duration, r *Request) {
 	q.dueAt = min(q.dueAt, r.Deadline)
 }
 
-func (q *Requester) answer(c *call, o Outcome) {
+func (q *Requester) answer(c *call, o Outcome) { q.answerFrom(q.now, c, o, frontier.Range{}) }
+
+// answerFrom is answer for an outcome that a batch has saved.
+func (q *Requester) answerFrom(now time.Duration, c *call, o Outcome, batch frontier.Range) {
 	if !c.answered {
 		c.answered = true
 		q.waiting.remove(c)
@@ -166,7 +172,9 @@ func (q *Requester) answer(c *call, o Outcome) {
 			q.allowances.saved += c.size
 		}
 		q.Floors.Note(c.cameAt, q.now, c.session(), c.Ops, o)
-		c.Done(o)
+		if !q.offsite.hold(now, c.Request, o, batch) {
+			c.Done(o)
+		}
 	}
 }
 
@@ -224,6 +232,14 @@ func (s *series) trim() {
 // Step sends what it can, and answers what has waited too long.
 func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 	q.now = now
+	next = min(q.offsite.step(now, route.Offsite), q.step(now, route))
+	if q.offsite.changed {
+		return now
+	}
+	return min(next, q.offsite.dueAt)
+}
+
+func (q *Requester) step(now time.Duration, route Route) (next time.Duration) {
 	q.Credit.Fill(now)
 	defer q.Credit.Save()
 	defer q.allot(now, route.RoundTrip)
@@ -296,4 +312,4 @@ func (q *Requester) giveUp(s *series, due time.Duration) {
 }
 
 // Idle reports whether every request has been answered.
-func (q *Requester) Idle() bool { return q.open == 0 }
+func (q *Requester) Idle() bool { return q.open == 0 && len(q.offsite.held) == 0 }

@@ -83,6 +83,7 @@ type Front struct {
 	upstream
 	parking
 	arrivals
+	lenders
 	listing
 	errands
 	gifts     gifts
@@ -328,7 +329,7 @@ func (f *Front) setSource(source Source) {
 	if !slices.Equal(held, *f.held.Load()) {
 		f.held.Store(new(held))
 	}
-	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.inherited.Records) && len(f.debt) == 0 && !f.lanes.openElsewhere(f.ID) {
+	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.inherited.Records) && len(f.debt) == 0 && !f.unmet && !f.lanes.openElsewhere(f.ID) {
 		f.served, f.inherited = served{limit: f.served.limit}, Bequest{}
 		f.ahead, f.gifts = nil, gifts{open: f.gifts.open}
 		f.direct.Store(true)
@@ -350,6 +351,8 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 		f.end(now, j, refusal("no proof of freshness"))
 	case f.source.Node == "" || blocked || j.ops == nil && !f.mayAsk(now):
 		return false
+	case f.mayGoBack(now, j):
+		return f.awaitLenders(now, j)
 	case f.source.Node == f.ID:
 		return f.serveLocally(now, j)
 	case f.source.Thin:
@@ -411,7 +414,7 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 		f.lanes.end(j)
 		f.Requester.Floors.Note(j.arrived, now, j.from, j.ops, res.Outcome)
 	}
-	if res.Fate == order.Saved && f.debt.bars(j, &res) {
+	if res.Fate == order.Saved && (f.debt.bars(j, &res) || f.goesBack(now, j, &res)) {
 		res = refusal(BelowFloor)
 	}
 	if res.Fate == order.Saved && j.ops == nil && f.gifts.overdue(now) && (j.query != nil || f.outdoes(j, &res)) {
@@ -481,7 +484,7 @@ func (f *Front) remember(j *job, res *result) {
 		given := reading.State()
 		if _, joined := f.served.join(asOf, j.keys[i], given); !j.conflicts {
 			reading = joined
-		} else if !given.Covers(j.under.Above(j.shownStates[i], given)) || len(f.debt) > 0 && j.hops == 0 { // the history is that of another state, or may lack losers
+		} else if !given.Covers(j.under.Above(j.shownStates[i], given)) || (len(f.debt) > 0 || f.unmet) && j.hops == 0 { // the history is that of another state, or may lack losers
 			reading, res.histories[i] = joined, store.Info{Err: ErrHistoryUnknown,
 				Partial: j.part.Guards && joined.State().HasHead() && (res.histories[i].Partial || !joined.State().SameVersion(given))}
 		}

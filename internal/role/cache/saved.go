@@ -42,6 +42,7 @@ func (f *Front) OnSaved(now time.Duration, r *wire.Reader) error {
 		return r.Err()
 	}
 	f.endDirect(now)
+	f.use(anyLender)
 	f.addSeen(seen)
 	f.served.under = nil // they may be from before that floor
 	for r.Len() > 0 {

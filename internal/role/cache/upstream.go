@@ -40,7 +40,8 @@ type upstream struct {
 
 // A keeper is a node that has been the source in this link session.
 type keeper struct {
-	id string
+	id     string
+	lender string // of its last results
 	position
 	watchlist watchlist
 	lastSaved order.Outcome
@@ -198,9 +199,19 @@ func (f *Front) onResults(now time.Duration, peer string, r *wire.Reader, packed
 	if err != nil {
 		return err
 	}
+	w := withheld{k, r.Rest(), packed}
+	if !f.mayShow(w) || f.Withholds() {
+		w.body = slices.Clone(w.body)
+		f.withheld, k.askedAt = append(f.withheld, w), 0
+		return nil
+	}
+	return f.showResults(now, k, r.Reset(w.body), packed)
+}
+
+func (f *Front) showResults(now time.Duration, k *keeper, r *wire.Reader, packed bool) error {
 	var roundTrip time.Duration
 	if packed {
-		info, _ := f.Links.Peer(peer)
+		info, _ := f.Links.Peer(k.id)
 		roundTrip = info.MinRTT
 	}
 	k.askedAt = 0
@@ -313,6 +324,7 @@ func (f *Front) expire(now time.Duration) {
 func (f *Front) LinkDown(now time.Duration, peer string) {
 	k := f.keepers[peer]
 	delete(f.keepers, peer)
+	f.withheld = slices.DeleteFunc(f.withheld, func(w withheld) bool { return w.from == k })
 	f.sent.takeBack(func(s sentJob) bool { return s.to == k && s.ops != nil }, func(id uint64, j *job) { f.giveUp(now, id, j) })
 	if f.source.Node == peer {
 		f.out = nil

@@ -13,7 +13,7 @@ func (n *Node) settleRole(now, dueAt time.Duration) {
 		Stopping: n.retiring,
 		Keeps:    n.keeping.inFeed || n.duty != nil || !n.requester.Idle(),
 		Served:   n.elector.Open() && n.front.Remote() && n.sentTo.Whole,
-		Counting: n.barrier.Counting(now) || !n.barrier.Passable(now+fresh.MaxAge/2) || !n.replica.MetaSaved(),
+		Counting: n.barrier.Counting(now) || !n.barrier.Passable(now+fresh.MaxAge/2) || !n.replica.MetaSaved() || len(n.lenders.unmet.lenders) > 0,
 		Outmost:  n.view.Self.Leaf,
 	}, dueAt)
 }
@@ -21,7 +21,7 @@ func (n *Node) settleRole(now, dueAt time.Duration) {
 // stepAsLeaf serves the apps, if nothing else is due. To the other parts the node then seems idle.
 func (n *Node) stepAsLeaf(now time.Duration) (next time.Duration, ok bool) {
 	next, ok = n.role.Resting(now)
-	if !ok || n.route.linksChanged {
+	if !ok || n.route.linksChanged || n.front.Withholds() {
 		return 0, false
 	}
 	next = min(next, n.front.Step(now, n.sentTo, n.hopeless.Load()), n.stepClerk(now))

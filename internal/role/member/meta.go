@@ -209,7 +209,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	m.lost, changed = n.barrier.Lost(), changed || !slices.Equal(n.barrier.Lost(), n.meta.lost)
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
 	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
-	changed = changed || n.levels.presses()
+	changed = changed || n.levels.presses() || n.hasNewLender()
 	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
 	if !changed && now < n.metaCheckAt {
 		return

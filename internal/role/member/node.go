@@ -154,6 +154,8 @@ type Node struct {
 	broker      pubsub.Broker
 	newcomers   newcomers
 	returns     returns
+	lenders     lenders
+	offsite     offsite
 	timekeeping
 
 	// For other goroutines.
@@ -215,6 +217,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.front.Inherit(now, n.meta.bequest)
 	n.giveAccount(now)
 	n.takeView(now)
+	n.stepLenders(now)
 	n.front.Step(now, n.source(), false)
 	n.publishStatus()
 	n.publishNames()
@@ -239,6 +242,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
 		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock,
 		Answer: n.feed.Answer, TellBelow: n.tellBelow, Level: n.Level})
+	n.front.Lent, n.lenders.startedAt = n.lent, now
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
 	n.holder = stock.Holder{Node: n.cfg.ID, Boot: n.boot, SendUp: n.sendUp, HasStock: func() bool { return n.replica.Store().HasStock() }}
@@ -295,7 +299,10 @@ func (n *Node) Dial(now time.Duration, addr netip.AddrPort) {
 func (n *Node) Err() error { return cmp.Or(n.err, n.mesh.Err(), n.replica.Err()) }
 
 // Close saves what is pending. The Runner must have stopped.
-func (n *Node) Close() error { return n.replica.Close() }
+func (n *Node) Close() error {
+	n.bequeathAll()
+	return n.replica.Close()
+}
 
 // applied runs for each batch once it is durable here and in the store.
 func (n *Node) applied(now time.Duration, b record.Batch) {

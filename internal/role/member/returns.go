@@ -59,14 +59,14 @@ func (n *Node) noteReturns(now time.Duration, next *view.View) {
 	}
 }
 
-// encodeReturns gives what the next run needs beside its debt: whom that is shared with, how old its parts are, the departures, and the stamps that are ahead.
+// encodeReturns gives what the next run needs beside its debt: whom that is shared with, how old its parts are, the departures, the stamps that are ahead, and the lenders.
 func (n *Node) encodeReturns() []byte {
 	b := wire.AppendList(wire.AppendBytes(nil, n.barrier.Company()), n.front.Debt(), cache.Bequest.Append)
 	b = wire.AppendList(b, slices.Sorted(maps.Keys(n.returns.left)), func(id string, b []byte) []byte {
 		d := n.returns.left[id]
 		return d.Append(wire.AppendFixed(wire.AppendBytes(b, id), d.boot))
 	})
-	return n.front.AppendLeads(b)
+	return n.appendLoans(n.front.AppendLeads(b))
 }
 
 // resumeReturns is the reverse. A folder of an earlier release has none of it.
@@ -82,6 +82,7 @@ func (n *Node) resumeReturns() {
 		return id
 	})
 	n.front.ReadLeads(r)
+	n.lenders.unmet = readLoans(r)
 }
 
 // onBequest takes a neighbour's word of this node's last run. It may have served without that word, but must not go on.
@@ -115,13 +116,32 @@ func (n *Node) inReach() frontier.Frontier {
 	return n.barrier.HostHolds().Union(n.barrier.Exempt()).Union(n.barrier.Owed(nil)).Union(n.replica.Seen())
 }
 
-// bequest is what to save for the next run. Under load that always grows, so it may be MaxAge old.
-// What an island with no keeper writes is later than it, and needs no floor.
+// bequest is what to save for the next run. Under load that always grows, so it may be MaxAge old. The lenders cover the rest.
+// They also cover what an island with no keeper writes, which is later than the bequest.
 func (n *Node) bequest(now time.Duration) cache.Bequest {
-	shown := n.front.Shown()
-	if slices.Equal(shown, n.meta.bequest.Records) || now-n.returns.savedAt < fresh.MaxAge-saveGap/2 || n.elector.Partial() != nil {
-		return n.meta.bequest
+	next, partial := cache.Bequest{Records: n.front.Shown(), Time: n.clock.Now(now)}, n.elector.Partial()
+	if partial != nil {
+		next = cache.Bequest{Records: next.Records.Minus(partial.Written), Time: max(n.meta.bequest.Time, min(next.Time, partial.Since-1))}
 	}
-	n.returns.savedAt = now
-	return cache.Bequest{Records: shown, Time: n.clock.Now(now)}
+	switch {
+	case slices.Equal(next.Records, n.meta.bequest.Records):
+		next = n.meta.bequest
+	case now-n.returns.savedAt < fresh.MaxAge-saveGap/2:
+		return n.meta.bequest
+	default:
+		n.returns.savedAt = now
+	}
+	if partial == nil {
+		n.front.ForgetLenders()
+	}
+	return next
+}
+
+// bequeathAll comes as the node stops. It will show no more, so its next run need meet no lender.
+func (n *Node) bequeathAll() {
+	if len(n.front.Lenders()) > 0 && n.elector.Partial() == nil {
+		n.front.Stop()
+		n.meta.bequest, n.meta.returns = cache.Bequest{Records: n.front.Shown(), Time: n.clock.Now(n.steppedAt)}, n.encodeReturns()
+		n.replica.SaveMeta(n.meta.encode())
+	}
 }

@@ -44,9 +44,11 @@ func (n *Node) findRoute() {
 		for _, peer := range n.mesh.Neighbours() {
 			n.links.SetShared(peer, n.view.NeedsPath(tree, peer))
 		}
-		for last, hop := n.cfg.ID, tree.Parent(n.cfg.ID); hop != ""; last, hop = hop, tree.Parent(hop) {
-			next.path, next.thin = append(next.path, hop), next.thin || n.view.Thin(last, hop)
+		for hop := tree.Parent(n.cfg.ID); hop != ""; hop = tree.Parent(hop) {
+			next.path = append(next.path, hop)
 		}
+		next.thin = n.behindThinLink(tree, n.cfg.ID)
+		n.placeOffsite(tree, n.view.Member(root), next.path)
 		if len(next.path) == 0 {
 			next.usable = true
 		} else if _, linked := n.links.Peer(next.path[0]); linked {
@@ -95,7 +97,7 @@ func (n *Node) forwardUp(now time.Duration, msg []byte) error {
 	// A caller waits for each host or standby whose advert reaches it, so reports must not queue behind writes.
 	class := link.Write
 	switch msg[2] {
-	case wire.KindReport, wire.KindFull:
+	case wire.KindReport, wire.KindFull, wire.KindOffsite:
 		class = link.Control
 	case wire.KindRequests:
 		n.granter.Passed(order.SendingOf(msg[3:]))
@@ -132,6 +134,9 @@ func (n *Node) forwardDown(msg []byte) error {
 	if len(msg) < 3 {
 		return wire.ErrMalformed
 	}
+	if msg[2] == wire.KindOffsite {
+		return n.onOffsite(msg)
+	}
 	if msg[1] > 0 {
 		msg[1]--
 		n.feed.TellChildren(msg)
@@ -149,6 +154,8 @@ func (n *Node) arrived(now time.Duration, kind byte, r *wire.Reader) error {
 		return n.elector.OnReport(now, r)
 	case wire.KindFull:
 		return n.granter.OnFull(now, r)
+	case wire.KindOffsite:
+		return n.fromOutpost(r)
 	case wire.KindClock:
 		return n.onClock(now, r)
 	case wire.KindShareGrant, wire.KindSettle:

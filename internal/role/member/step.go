@@ -35,7 +35,9 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepStandstill(now)
 	n.stepFreshness(now)
 	n.stepReturns(now)
+	n.stepLenders(now)
 	n.stepCarries(now)
+	n.stepOffsite(now)
 	n.sentTo = n.sourceAt(now)
 	next = n.front.Step(now, n.sentTo, n.hopeless.Load())
 	next = min(next, n.stepExpiry(now), n.stepTidying(now), n.stepTending(now), n.stepDroppedClock(now))
@@ -197,6 +199,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 		RoundTrip: n.route.roundTrip,
 		HostHolds: n.barrier.HostHolds(),
 		Coming:    n.coming(),
+		Offsite:   len(n.awaitedOutposts()) > 0,
 	})
 	if n.route.moved {
 		n.route.moved, n.tailOffer = false, order.TailOffer{}

@@ -9,20 +9,12 @@ So HEXISTS and HSTRLEN bring the values. The control's fields are short.
 
 import os
 import threading
-from contextlib import suppress
 
+from lib.busy import keep_busy
 from lib.case import SetupError, now, run, sleep
-from lib.resp import Conn
 from lib.up import SteadySites, radio, site
 
 FIELDS = range(30)
-
-
-def keep_busy(app: Conn) -> None:
-    with suppress(OSError):
-        while True:
-            app("SET", "bulk:" + os.urandom(4).hex(), os.urandom(3000))
-            sleep(0.1)
 
 
 def test(binary: str, control: bool) -> tuple[bool, str]:
@@ -33,7 +25,7 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         sleep(2)
         mesh.fault("link", name="ab", mbit=0.3)
         for node in "a-0", "a-1", "a-2":
-            threading.Thread(target=keep_busy, args=[mesh.at(node)], daemon=True).start()
+            threading.Thread(target=keep_busy, args=[mesh.at(node), threading.Event()], daemon=True).start()
         sleep(12)
         if app("SET", "beds", 1) != "OK":
             raise SetupError("the site does not write")

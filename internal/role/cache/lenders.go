@@ -1,0 +1,127 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/wire"
+)
+
+// A bequest is saved up to 2 s after what it covers was shown. So the node saves a bound ahead of that: its
+// lenders, the keepers whose copies it may show. Its disk also names its epoch. After a crash it serves its own
+// apps only once it has met all those lenders, or that epoch's host or standby.
+
+// anyLender stands for the copies that a source passes jobs on to. It is never met.
+const anyLender = ""
+
+type lenders struct {
+	// Lent reports whether the node's disk names a lender and the followed epoch, or never will. If nil, none need be.
+	Lent func(lender string) bool
+
+	used     []string // since the last ForgetLenders
+	withheld []withheld
+
+	unmet     bool // the last run's lenders may have had more than this island
+	startedAt time.Duration
+	unmetAt   time.Duration // when the node last did not know its island
+}
+
+// A withheld message has results that wait until the disk names their lender.
+type withheld struct {
+	from   *keeper
+	body   []byte
+	packed bool
+}
+
+// lender reads the start of a message of results.
+func (w withheld) lender() string {
+	r := wire.NewReader(w.body)
+	if partial, lasting := r.Bool(), r.Bool(); partial || !lasting {
+		return anyLender
+	}
+	return w.from.id
+}
+
+func (l *lenders) use(lender string) {
+	if !slices.Contains(l.used, lender) {
+		l.used = append(l.used, lender)
+	}
+}
+
+// mayShow reports whether the results in a message could be shown now.
+func (l *lenders) mayShow(w withheld) bool {
+	w.from.lender = w.lender()
+	l.use(w.from.lender)
+	return l.Lent == nil || l.Lent(w.from.lender)
+}
+
+// Lenders lists those that the disk must name, and gives a copy.
+func (f *Front) Lenders() []string { return slices.Clone(f.used) }
+
+// ForgetLenders keeps only those in use. The caller must save Shown with that.
+func (f *Front) ForgetLenders() {
+	f.used = slices.DeleteFunc(f.used, func(lender string) bool {
+		return !(f.Remote() && lender == f.keeper.lender) && len(f.withheld) == 0
+	})
+}
+
+// Stop is ForgetLenders for a node that will show no more.
+func (f *Front) Stop() { f.used = nil }
+
+// Withholds reports whether results wait for the disk.
+func (f *Front) Withholds() bool { return len(f.withheld) > 0 }
+
+// ShowWithheld handles the results that need wait no longer. If it cannot read some, it names their sender.
+func (f *Front) ShowWithheld(now time.Duration) (peer string, err error) {
+	for err == nil && len(f.withheld) > 0 && f.mayShow(f.withheld[0]) {
+		w := f.withheld[0]
+		f.withheld[0], f.withheld = withheld{}, f.withheld[1:]
+		peer, err = w.from.id, f.showResults(now, w.from, wire.NewReader(w.body), w.packed)
+	}
+	return peer, err
+}
+
+// SetUnmet says whether the node's last run, which ended before startedAt, may have shown more than it has met since.
+func (f *Front) SetUnmet(now, startedAt time.Duration, unmet bool) {
+	if f.unmet, f.startedAt = unmet, startedAt; unmet {
+		f.endDirect(now)
+	}
+	if unmet && !f.Barrier.Passable(now) {
+		f.unmetAt = now
+	}
+}
+
+// mayGoBack reports whether that bars j. As with a floor, a late SET and what an island has written from nothing are newer anyway.
+func (f *Front) mayGoBack(now time.Duration, j *job) bool {
+	if !f.unmet || j.hops > 0 || j.onlyTells() || j.read != nil && j.read.Peek {
+		return false
+	}
+	meshTime, lineage := f.MeshTime(now), f.Barrier.Following().Partial
+	b := bar{floorTime: f.lastRunEnded(now)}
+	if j.ops == nil && now-f.unmetAt >= floorWait { // see goesBack
+		return false
+	}
+	return !j.outdates(b, meshTime) && (lineage == nil || b.floorTime >= lineage.Since)
+}
+
+// goesBack reports whether it bars the answer to a read. A key that has been set since is newer too.
+func (f *Front) goesBack(now time.Duration, j *job, res *result) bool {
+	return f.unmet && (j.read == nil || !j.read.Peek) && Debt{{Time: f.lastRunEnded(now)}}.bars(j, res)
+}
+
+// lastRunEnded is startedAt on the mesh clock.
+func (f *Front) lastRunEnded(now time.Duration) int64 {
+	return f.MeshTime(now) - (now - f.startedAt).Milliseconds()
+}
+
+// awaitLenders is dispatch for such a job.
+func (f *Front) awaitLenders(now time.Duration, j *job) bool {
+	if now-f.unmetAt < floorWait {
+		if j.ops != nil {
+			f.lanes.stop(j)
+		}
+		return false
+	}
+	f.end(now, j, refusal(BelowFloor))
+	return true
+}

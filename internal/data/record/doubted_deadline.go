@@ -43,6 +43,20 @@ func (s *Sibling) yieldDeadline(to *life, floor int64) {
 	}
 }
 
+// mayHaveBecome reports whether the write in doubt may have put a value of another type in the place of the head s, with no deadline since.
+func (s *Sibling) mayHaveBecome(other *Sibling) bool {
+	p := s.base.pinned()
+	return other.base.kind != s.base.kind && other.exists() && s.base.stamp < other.base.stamp &&
+		max(other.base.stamp, other.life.setAt()) < p.anyType && p.by.mayHaveSet(other)
+}
+
+// takeDeadline is one more change of the life of s, so its version rises. A real change from the floor on takes the place of that.
+func (s *Sibling) takeDeadline(of *life) {
+	given := of.longest()
+	given.origin, given.deadline, given.setAt = originNamed(Digest(2)), cmp.Or(given.deadline, forever), of.setAt()
+	s.life = s.life.changed(given, retimed)
+}
+
 // prolong keeps such a deadline of the other siblings from ending the members or increments of s.
 func (s *Sibling) prolong(siblings []Sibling) {
 	if s.base.pin == nil && len(s.tallies) == 0 {

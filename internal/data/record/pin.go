@@ -17,7 +17,8 @@ type pin struct {
 	rank  int64 // the base beats those that are stamped below this
 	timed int64 // its deadline holds for the siblings that are stamped below this
 
-	by      Doubter // of a string's rank
+	anyType int64   // and a head's for those of other types below this
+	by      Doubter // of that, or of a string's rank
 	retyped int64   // a head has beaten a string below this, so increments with no higher floor keep their count
 
 	// A row's increments with a floor from counted on, or a hash's edits, began with the write first, which replaced the write before.
@@ -38,14 +39,19 @@ func (a *base) raisePin(rank, timed int64) { a.joinPin(pin{rank: rank, timed: ti
 // joinPin takes all of another pin that holds for any write on its base.
 func (a *base) joinPin(other pin) {
 	p := *a.pinned()
-	if p.rank == 0 {
-		p.by = other.by
-	} else if other.rank != 0 {
+	if a.needsDoubter(&other) && a.needsDoubter(&p) {
 		p.by = p.by.or(other.by)
+	} else if a.needsDoubter(&other) {
+		p.by = other.by
 	}
+	p.anyType = max(p.anyType, other.anyType)
 	if p.rank, p.timed, p.retyped = max(p.rank, other.rank), max(p.timed, other.timed), max(p.retyped, other.retyped); p != *a.pinned() {
 		a.pin = new(p)
 	}
+}
+
+func (a *base) needsDoubter(p *pin) bool {
+	return p.anyType != 0 || a.kind == TypeString && p.rank != 0
 }
 
 // pinFloor is Floor, if op may pin.
@@ -64,6 +70,8 @@ func (s *Sibling) pinDeadline(floor, valueFloor int64, by Doubter) {
 	}
 	if s.Stamp = max(s.Stamp, floor); s.base.kind == TypeString && valueFloor > s.base.stamp {
 		s.base.joinPin(pin{rank: min(floor, valueFloor), by: by})
+	} else if valueFloor > s.base.stamp {
+		s.base.joinPin(pin{anyType: min(floor, valueFloor), by: by})
 	}
 	s.base.raisePin(0, floor)
 }
@@ -88,6 +96,8 @@ func sharePins(siblings []Sibling) {
 				other.base.joinPin(pin{rank: s.base.pin.rank, by: s.base.pin.by})
 			} else if s.beatsString(other) {
 				s.base.joinPin(pin{retyped: s.base.pin.rank})
+			} else if s.mayHaveBecome(other) {
+				other.takeDeadline(s.life)
 			}
 		}
 	}
@@ -163,9 +173,9 @@ func (h *Head) recounted(row State) State {
 
 // The encoding is
 //
-//	pin = session, nodes, retyped, rank, timed, counted, and unless that is 0: before, first
+//	pin = session, nodes, retyped, anyType, rank, timed, counted, and unless that is 0: before, first
 func (c *Coder) appendPin(b []byte, p *pin) []byte {
-	b = wire.AppendInt(wire.AppendUint(wire.AppendUint(b, p.by.session), p.by.nodes), p.retyped)
+	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendUint(b, p.by.session), p.by.nodes), p.retyped), p.anyType)
 	if b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, p.rank), p.timed), p.counted); p.counted != 0 {
 		b = c.AppendDot(c.AppendDot(b, p.before), p.first)
 	}
@@ -173,7 +183,7 @@ func (c *Coder) appendPin(b []byte, p *pin) []byte {
 }
 
 func (c *Coder) readPin(r *wire.Reader) *pin {
-	p := &pin{by: Doubter{r.Uint(), r.Uint()}, retyped: r.Int(), rank: r.Int(), timed: r.Int(), counted: r.Int()}
+	p := &pin{by: Doubter{r.Uint(), r.Uint()}, retyped: r.Int(), anyType: r.Int(), rank: r.Int(), timed: r.Int(), counted: r.Int()}
 	if p.counted != 0 {
 		p.before, p.first = c.ReadDot(r), c.ReadDot(r)
 	}

@@ -50,3 +50,16 @@ func (f facts) String() string {
 	maps.DeleteFunc(shown, func(_, value string) bool { return value == "" })
 	return fmt.Sprint(shown)
 }
+
+func TestACollectionsDeadlineHoldsOnlyForItsOwnSessionsUncertainValue(t *testing.T) {
+	for other, want := range map[string]string{"EVAL return(1) 1 k": "map[k:own k ends:151]", "SET k other": "map[k:other]"} {
+		got := newPairs(t, "HSET k a 1").play("SET k own", "EXPIRE k 500", byNode, func(p *pairs, saver order.Site, first []record.Op) order.Site {
+			near := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first)
+			near.Run(secondAt+300, 3, opsOf(t, other))
+			return p.merge(saver, near)
+		})
+		if got.String() != want {
+			t.Errorf("beside %s: got %v", other, got)
+		}
+	}
+}

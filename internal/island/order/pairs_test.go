@@ -297,13 +297,9 @@ func TestNoWriteUndoesItsSessionsNextAtANewHost(t *testing.T) {
 }
 
 func TestNoWriteUndoesItsSessionsNextInAMerge(t *testing.T) {
-	const retyped = `^(P?SET|MSET|ATOLL.(SET|REPLACE|ONCE|EXEC.*SET)|EVAL.*'SET').*, then .*(EXPIRE|PERSIST)`
 	everyPair(t, split, withFloors, map[string]*regexp.Regexp{
 		"missing": regexp.MustCompile(`^(H|SADD|Z|GEO|X|ATOLL.LOAD|EVAL.*HINCRBY).*, then (IN|DE)CR`), // a new collection beats a new counter
-		"hash":    regexp.MustCompile(retyped),
-		"set":     regexp.MustCompile(retyped + `|^Z.*STORE.*, then .*EXPIRE`),
-		"zset":    regexp.MustCompile(retyped),
-		"stream":  regexp.MustCompile(retyped + `|^X(GROUP|READGROUP|ACK|CLAIM|AUTOCLAIM).*, then X(GROUP SETID|GROUP DELCONSUMER|READGROUP|CLAIM|AUTOCLAIM)`),
+		"stream":  regexp.MustCompile(`^X(GROUP|READGROUP|ACK|CLAIM|AUTOCLAIM).*, then X(GROUP SETID|GROUP DELCONSUMER|READGROUP|CLAIM|AUTOCLAIM)`),
 	})
 }
 

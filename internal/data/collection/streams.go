@@ -20,10 +20,8 @@ func (v *View) Stream(key []byte, b *Budget, now int64) *stream.Rows {
 // Tend is stream.Tend, under the mesh's floor.
 func (v *View) Tend(rows *stream.Rows, floor *record.Floor) (*stream.Outcome, uint64) {
 	rows.Everywhere = func(name string) bool { return v.Row(name).Within(floor.Records) }
-	rows.Hidden = func(name string) bool {
-		row := v.Row(name)
-		return row.Written() && !v.Head.Shown(record.TypeStream, row).Written()
-	}
+	rows.Written = func(name string) bool { return v.Head.Shown(record.TypeStream, v.Row(name)).Written() }
+	rows.Hidden = func(name string) bool { return v.Row(name).Written() && !rows.Written(name) }
 	return stream.Tend(rows)
 }
 

@@ -17,6 +17,7 @@ const errOneNumber = " is refused, since a group has a place on each side of a s
 // A group has a place in each run, so it gets a late entry like any other.
 type group struct {
 	name, rows string // the prefix of its other rows
+	generation string // see generations.go
 	last       ID     // the greatest that it has delivered, or was set to
 	floor      ID     // what it was set to, if no entry had got so far
 	started    bool   // it has delivered since
@@ -24,8 +25,6 @@ type group struct {
 	// The others are the last few that it has only gone forward from: what another island delivers in those still counts.
 	rounds []string
 }
-
-func rowsOf(group string) string { return ofGroup + string(Pack(group)) }
 
 const maxRounds = 4
 
@@ -55,7 +54,11 @@ func (s *stream) group(name string) *group {
 		return nil
 	}
 	id := func(i int) ID { return ID{number(fields[i][:len(fields[i])/2]), number(fields[i][len(fields[i])/2:])} }
-	return &group{name, rowsOf(name), id(0), id(1), fields[2] != "", fields[3:min(len(fields), 3+maxRounds)]}
+	generation, rounds := "", fields[3:]
+	if len(rounds) > 1 && strings.HasPrefix(rounds[0], generationMark) {
+		generation, rounds = rounds[0], rounds[1:]
+	}
+	return &group{name, rowsOf(name, generation), generation, id(0), id(1), fields[2] != "", rounds[:min(len(rounds), maxRounds)]}
 }
 
 func (s *stream) putGroup(g *group, how record.Merging) {
@@ -63,6 +66,9 @@ func (s *stream) putGroup(g *group, how record.Merging) {
 	fields := []string{wide(g.last.ms) + wide(g.last.seq), wide(g.floor.ms) + wide(g.floor.seq), ""}
 	if g.started {
 		fields[2] = "started"
+	}
+	if g.generation != "" {
+		fields = append(fields, g.generation)
 	}
 	if g.rounds[0] != "" {
 		fields = append(fields, g.rounds...)
@@ -201,19 +207,6 @@ func (s *stream) see(g *group, name string, active bool) bool {
 
 func (s *stream) since(ms uint64) uint64 { return s.now() - min(ms, s.now()) }
 
-// sweepGroups removes some rows that a destroyed group has left: too many for one command, or another island's.
-func (s *stream) sweepGroups() {
-	for rest, more := first(s.under(ofGroup, "")); more; {
-		digits, tail, _ := strings.Cut(rest, ":")
-		name := tail[:min(number(digits), uint64(len(tail)))]
-		if !s.has(groupRow+name) && !s.Hidden(groupRow+name) || !strings.HasPrefix(ofGroup+rest, rowsOf(name)) {
-			s.removeUnder(rowsOf(name))
-			return
-		}
-		rest, more = first(s.under(ofGroup, pastPrefix(string(Pack(name)))))
-	}
-}
-
 func parseGroup(a *arguments) Command {
 	sub, unknown, badOption := a.subcommand()
 	switch sub {
@@ -243,9 +236,7 @@ func parseGroup(a *arguments) Command {
 		act = func(s *stream) {
 			g := s.group(name)
 			if s.bool(g != nil); g != nil {
-				s.Event = record.GroupRemoved
-				s.write(record.Dated, groupRow+name, nil)
-				s.removeUnder(g.rows)
+				s.destroy(g)
 			}
 		}
 	default:
@@ -276,7 +267,8 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 		to = a.id()
 	}
 	return func(s *stream) {
-		g := &group{name: name, rows: rowsOf(name), rounds: []string{""}}
+		generation := s.nextGeneration(name)
+		g := &group{name: name, rows: rowsOf(name, generation), generation: generation, rounds: []string{""}}
 		switch {
 		case !isNew:
 			g, s.Event = s.namedGroup(name), record.GroupMoved
@@ -293,9 +285,9 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 		if !s.Exists {
 			s.put(tailRow)
 		}
-		if isNew && s.SetBy != nil && (atEnd || to != ID{} || s.SetBy(groupRow+name).Seq != 0) {
+		if isNew && s.SetBy != nil && (atEnd || to != ID{} || generation != "" || s.SetBy(groupRow+name).Seq != 0) {
 			g.rounds = nil
-			g.beginRound(atEnd, to, s.SetBy(groupRow+name))
+			g.beginRound(atEnd, to, s.SetBy(groupRow+name), generation)
 		}
 		if atEnd {
 			to = s.lastGiven()
@@ -308,22 +300,11 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 	}
 }
 
-// maxRenewedBytes bounds the rows that a SETID writes again, so that they fit a batch.
-const maxRenewedBytes = 256 << 10
-
-// prepareMove readies a group for a SETID that may win a merge. It writes its deliveries and consumers again, or a losing DESTROY would take them.
+// prepareMove readies a group for a SETID that may win a merge.
 func (s *stream) prepareMove(g *group, to ID) {
 	goesBack := s.catchUp(g).after(to)
 	if g.beginRound(g.rounds[0], to); goesBack {
 		g.rounds = g.rounds[:1]
-	}
-	room := maxRenewedBytes
-	for _, rest := range take(s.under(g.rows, ""), maxMoved) {
-		value, _ := s.get(g.rows + rest)
-		if room -= len(s.Key) + len(g.rows) + len(rest) + len(value); room < 0 || strings.HasPrefix(rest, readRow) { // which come last
-			return
-		}
-		s.put(g.rows+rest, string(value))
 	}
 }
 

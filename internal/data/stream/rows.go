@@ -21,11 +21,12 @@ const (
 	tailRow    = "tail"    // the start of the newest run, and who may add to it. Every stream has one
 	deletedRow = "deleted" // a mark at the greatest ID that XDEL has removed
 	groupRow   = "group "  // and its name; see group
-	ofGroup    = "of "     // and a group's packed name, and then one of these:
+	ofGroup    = "of "     // and a group's packed name with any generation, and then one of these:
 
 	readRow     = "read "     // and a tag and any round: a mark at the last entry of that run which the group has had
 	pendingRow  = "pending "  // and an entry's name; see delivery
 	consumerRow = "consumer " // and its name: when it was last seen, and when it last got an entry
+	closedRow   = "closed"    // see generations.go. It sorts first, so a restore brings it before the rows that it closes
 )
 
 // The limits of one command.
@@ -82,6 +83,7 @@ type Rows struct {
 	Everywhere func(name string) bool          // for Tend: every copy has that row, and all that its writer had
 	Removable  int                             // if not 0, a removal that may stop short does so after so many rows
 	Hidden     func(name string) bool          // for Tend: that row has gone with an earlier stream, and may yet be restored
+	Written    func(name string) bool          // for Tend: that row has a value or a delete
 	Log        uint64                          // names the host's
 	Seed       uint64                          // differs for each command in the mesh
 	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups
@@ -109,6 +111,7 @@ type Outcome struct {
 	Event    record.Event // if it has written anything
 	Added    ID           // by an XADD
 	Looked   int          // at so many rows
+	Awaited  int          // for Tend: so many rows can go once the floor has risen
 	Grows    bool         // a full store must refuse it
 	TooLarge bool         // it must be taken back
 	Lacks    Lack

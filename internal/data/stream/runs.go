@@ -363,12 +363,12 @@ func Tend(rows *Rows) (_ *Outcome, tip uint64) {
 	return outcome, tip
 }
 
-// Loosens reports whether a change of a row may give Tend work.
-func Loosens(name string, exists bool, tip uint64) bool {
+// Loosens reports whether a change of a row may give Tend work. contested says that a group may have changed its generation.
+func Loosens(name string, exists, contested bool, tip uint64) bool {
 	if isEntryName(name) {
 		return named(name).tag() != tip
 	} else if tag, ok := strings.CutPrefix(name, endRow); ok {
 		return number(tag) != tip
 	}
-	return strings.HasPrefix(name, runRow) || !exists && strings.HasPrefix(name, groupRow)
+	return strings.HasPrefix(name, runRow) || (!exists || contested) && strings.HasPrefix(name, groupRow) || strings.HasSuffix(name, " "+closedRow)
 }

@@ -28,25 +28,29 @@ func TestGroupsMergeByTheOrderOfTheirCommands(t *testing.T) {
 	const destroy, create, read = " XGROUP DESTROY k g;", " XGROUP CREATE k g 0;", " XREADGROUP GROUP g new COUNT 1 STREAMS k >;"
 	const dismiss, claim, rewind = " XGROUP DELCONSUMER k g old;", " XCLAIM k g new 0 ID;", " XGROUP SETID k g 0;"
 	for story, want := range map[string]string{
-		"a" + destroy + "b XGROUP SETID k g $;":                                      "2 pending, 1 consumers, 0 new, 1 lost",
-		"a" + rewind + "b meets a; a XGROUP SETID k g $; b XGROUP SETID k g ID;":     "2 pending, 1 consumers, 2 new, 0 lost",
-		"a" + destroy + "b meets a; a" + create + "a XGROUP SETID k g $; b" + create: "0 pending, 0 consumers, 3 new, 0 lost",
-		"a" + destroy + "b" + destroy + "b" + create + "b" + read:                    "1 pending, 1 consumers, 2 new, 1 lost",
-		"c" + read + "a" + destroy + "b" + destroy + "b" + create + "b" + read:       "2 pending, 1 consumers, 2 new, 1 lost",
-		"b" + destroy + "b" + create + "a" + destroy:                                 "no group, 1 lost",
-		"a" + destroy + "b" + destroy:                                                "no group, 0 lost",
-		"a" + destroy + "b" + read:                                                   "no group, 1 lost",
-		"a" + destroy + "b" + claim:                                                  "no group, 1 lost",
-		"a" + destroy + "b" + rewind:                                                 "2 pending, 1 consumers, 3 new, 1 lost",
-		"a" + dismiss + "b" + claim:                                                  "1 pending, 1 consumers, 1 new, 0 lost",
-		"b" + claim + "a" + dismiss:                                                  "1 pending, 1 consumers, 1 new, 0 lost",
-		"a" + dismiss + "b XREADGROUP GROUP g old STREAMS k >;":                      "1 pending, 1 consumers, 0 new, 0 lost",
-		"a XACK k g ID; a" + dismiss + "b" + claim:                                   "0 pending, 1 consumers, 1 new, 0 lost",
-		"b" + read + "a" + rewind:                                                    "3 pending, 2 consumers, 3 new, 0 lost",
-		"a" + destroy + "a" + create + "b" + read:                                    "1 pending, 1 consumers, 3 new, 0 lost",
-		"b XADD k * n 4; b" + read + "b" + read + "a XGROUP SETID k g $;":            "4 pending, 2 consumers, 0 new, 0 lost",
-		"a" + destroy + "b meets a; b XGROUP CREATE k g $; a" + create:               "0 pending, 0 consumers, 3 new, 0 lost",
-		"a" + destroy + "b meets a; b" + create + "b" + read + "a" + create:          "1 pending, 1 consumers, 2 new, 0 lost",
+		"a" + destroy + "b XGROUP SETID k g $;":                                                      "2 pending, 1 consumers, 0 new, 1 lost",
+		"a" + rewind + "b meets a; a XGROUP SETID k g $; b XGROUP SETID k g ID;":                     "2 pending, 1 consumers, 2 new, 0 lost",
+		"a" + destroy + "b meets a; a" + create + "a XGROUP SETID k g $; b" + create:                 "0 pending, 0 consumers, 3 new, 0 lost",
+		"a" + destroy + "b" + destroy + "b" + create + "b" + read:                                    "1 pending, 1 consumers, 2 new, 1 lost",
+		"c" + read + "a" + destroy + "b" + destroy + "b" + create + "b" + read:                       "1 pending, 1 consumers, 2 new, 1 lost",
+		"b" + destroy + "b" + create + "a" + destroy:                                                 "no group, 1 lost",
+		"b" + rewind + "a" + destroy + "a" + create:                                                  "0 pending, 0 consumers, 3 new, 0 lost",
+		"b" + rewind + "a" + dismiss:                                                                 "0 pending, 0 consumers, 3 new, 0 lost",
+		"a" + dismiss + "b" + rewind:                                                                 "0 pending, 0 consumers, 3 new, 0 lost",
+		"a" + destroy + "a" + create + "a XREADGROUP GROUP g new STREAMS k >; b XGROUP SETID k g $;": "3 pending, 2 consumers, 0 new, 0 lost",
+		"a" + destroy + "b" + destroy:                                                                "no group, 0 lost",
+		"a" + destroy + "b" + read:                                                                   "no group, 1 lost",
+		"a" + destroy + "b" + claim:                                                                  "no group, 1 lost",
+		"a" + destroy + "b" + rewind:                                                                 "2 pending, 1 consumers, 3 new, 1 lost",
+		"a" + dismiss + "b" + claim:                                                                  "1 pending, 1 consumers, 1 new, 0 lost",
+		"b" + claim + "a" + dismiss:                                                                  "1 pending, 1 consumers, 1 new, 0 lost",
+		"a" + dismiss + "b XREADGROUP GROUP g old STREAMS k >;":                                      "1 pending, 1 consumers, 0 new, 0 lost",
+		"a XACK k g ID; a" + dismiss + "b" + claim:                                                   "0 pending, 1 consumers, 1 new, 0 lost",
+		"b" + read + "a" + rewind:                                                                    "3 pending, 2 consumers, 3 new, 0 lost",
+		"a" + destroy + "a" + create + "b" + read:                                                    "0 pending, 0 consumers, 3 new, 0 lost",
+		"b XADD k * n 4; b" + read + "b" + read + "a XGROUP SETID k g $;":                            "4 pending, 2 consumers, 0 new, 0 lost",
+		"a" + destroy + "b meets a; b XGROUP CREATE k g $; a" + create:                               "0 pending, 0 consumers, 3 new, 0 lost",
+		"a" + destroy + "b meets a; b" + create + "b" + read + "a" + create:                          "1 pending, 1 consumers, 2 new, 0 lost",
 	} {
 		for _, order := range []string{"abc", "acb", "bac", "bca", "cab", "cba"} {
 			sites := newLogSites(3)
@@ -128,19 +132,51 @@ func TestKeepersAgreeOnAGroupFromBeforeTheUpgrade(t *testing.T) {
 	}
 }
 
-func TestOpenALosingDestroyErasesSomeOfManyDeliveries(t *testing.T) {
-	sites := newLogSites(2)
-	north, south := sites[0], sites[1]
-	for n := range 300 {
-		north.write("XADD k * n %d", n)
+func TestALosingDestroyErasesNoneOfManyDeliveries(t *testing.T) {
+	for _, again := range []bool{false, true} {
+		sites := newLogSites(2)
+		north, south := sites[0], sites[1]
+		for n := range 300 {
+			north.write("XADD k * n %d", n)
+		}
+		north.write("XGROUP CREATE k g 0")
+		north.write("XREADGROUP GROUP g %s STREAMS k >", strings.Repeat("c", 1000)) // so that they pass 256 KiB
+		south.merge(north.site)
+		if north.write("XGROUP DESTROY k g"); again {
+			north.write("XGROUP CREATE k g $")
+		}
+		north.tidy()
+		south.write("XGROUP SETID k g $")
+		for range 3 {
+			raiseFloor(sites)
+			if pending := south.read("XPENDING k g")[0]; pending != ":300" {
+				t.Errorf("%s of 300 are pending; the group was made again: %v", pending, again)
+			}
+			north.tidy()
+		}
 	}
-	north.write("XGROUP CREATE k g 0")
-	north.write("XREADGROUP GROUP g %s STREAMS k >", strings.Repeat("c", 1000)) // so that they pass 256 KiB
-	south.merge(north.site)
-	north.write("XGROUP DESTROY k g")
-	south.write("XGROUP SETID k g $")
-	before := south.read("XPENDING k g")[0]
-	if south.merge(north.site); before != ":300" || south.read("XPENDING k g")[0] == before {
-		t.Errorf("%s were pending, and %s are: if both are 300, this bug is mended, so take it off the known issues", before, south.read("XPENDING k g")[0])
+}
+
+// Each generation has an entry pending. Those of the destroyed ones go once the floor has passed them, though their stream is idle.
+func TestAGroupThatIsOftenMadeAgainKeepsFewRows(t *testing.T) {
+	sites := newLogSites(1)
+	s := sites[0]
+	s.write("XADD k * n 1")
+	for range 600 {
+		s.write("XGROUP DESTROY k g")
+		s.write("XGROUP CREATE k g 0")
+		if got := s.describeGroup(); got != "0 pending, 0 consumers, 1 new, 0 lost" {
+			t.Fatal(got)
+		}
+	}
+	if s.tidy(); s.store.HasLooseStreams() {
+		t.Error("the host goes on looking before the floor has risen")
+	}
+	raiseFloor(sites)
+	for n := 0; n < 10 && s.store.HasLooseStreams(); n++ {
+		s.tidy()
+	}
+	if index, _, _ := s.store.Members(mergedKey); index.Len() > 7 || s.read("XPENDING k g")[0] != ":1" || s.store.HasLooseStreams() {
+		t.Errorf("%d rows are left, and %v are pending", index.Len(), s.read("XPENDING k g"))
 	}
 }

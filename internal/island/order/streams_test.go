@@ -324,10 +324,14 @@ func TestADestroyedGroupLeavesNoRowHoweverManyItHad(t *testing.T) {
 		s.do(slices.Repeat([]record.Op{streamOp("XADD k MAXLEN 1000 * n 1")}, 1000)...)
 		s.write("XREADGROUP GROUP g c STREAMS k >")
 	}
-	if got := fmt.Sprint(s.read("XPENDING k g")[0], s.write("XGROUP DESTROY k g"), s.write("XGROUP CREATE k g 0")[0]); got != ":25000[:1]-TRYAGAIN" {
-		t.Fatal(got)
+	if got := fmt.Sprint(s.read("XPENDING k g")[0], s.write("XGROUP DESTROY k g"), s.write("XGROUP CREATE k g 0")[0]); got != ":25000[:1]+OK" || s.read("XPENDING k g")[0] != ":0" {
+		t.Fatal(got, s.read("XPENDING k g"))
 	}
-	s.tidy()
+	s.write("XGROUP DESTROY k g")
+	raiseFloor([]logSite{s})
+	for n := 0; n < 10 && s.store.HasLooseStreams(); n++ {
+		s.tidy()
+	}
 	if index, _, _ := s.store.Members(mergedKey); index.Len() > 1002 {
 		t.Errorf("%d rows are left", index.Len())
 	}

@@ -25,6 +25,7 @@ type collections struct {
 	anyUntidy atomic.Bool
 	loose     btree.Set[string] // the streams that may have work for one; see streams.go
 	anyLoose  atomic.Bool
+	awaiting  awaiting
 
 	coder record.Coder
 	key   []byte
@@ -186,7 +187,7 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State)
 			m.shown.Follow(t, name, value, exists)
 		}
 		if t == record.TypeStream && !m.loose {
-			c.setLoose(m, stream.Loosens(string(name), exists, m.tip))
+			c.setLoose(m, stream.Loosens(string(name), exists, state.Forked() || c.awaiting.byKey[m.key] > 0, m.tip))
 		}
 	}
 	if m.head.Hides(t, state) {

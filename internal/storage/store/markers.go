@@ -18,7 +18,7 @@ const (
 // Markers counts the keys that have no value, and those that have ever come to have none.
 func (s *Store) Markers() (now int, ever uint64) {
 	defer s.mu.read().RUnlock()
-	return s.states.markerCount() + s.collections.hidden, s.states.markersMade
+	return s.states.markerCount() + s.collections.hidden + s.collections.awaiting.rows, s.states.markersMade
 }
 
 func (t *states) markerCount() int { return t.rows.len - t.unusedRows - t.live }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"sync/atomic"
+
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
 )
@@ -18,13 +20,56 @@ func (c *collections) setLoose(m *members, loose bool) {
 	c.anyLoose.Store(c.loose.Len() > 0)
 }
 
+// awaiting counts the rows of streams that a Tidier can remove only under a higher floor.
+type awaiting struct {
+	byKey map[string]int
+	rows  int
+	under atomic.Pointer[record.Floor] // nil if there are none
+}
+
+// noteAwaited lets such rows start a round, as markers do.
+func (s *Store) noteAwaited(key string, rows int) {
+	a := &s.collections.awaiting
+	more := rows - a.byKey[key]
+	a.rows, s.states.markersMade = a.rows+more, s.states.markersMade+uint64(max(more, 0))
+	if delete(a.byKey, key); rows == 0 {
+		return
+	} else if a.byKey == nil {
+		a.byKey = map[string]int{}
+	}
+	a.byKey[key] = rows
+	a.under.CompareAndSwap(nil, s.Floor())
+}
+
+func (s *Store) awaitedFloorHasRisen() bool {
+	under := s.collections.awaiting.under.Load()
+	return under != nil && under != s.Floor()
+}
+
+func (s *Store) loosenAwaiting() {
+	c := &s.collections
+	c.awaiting.under.Store(nil)
+	for key := range c.awaiting.byKey {
+		if m := c.byKey[key]; m != nil {
+			c.setLoose(m, true)
+		} else {
+			s.noteAwaited(key, 0)
+		}
+	}
+}
+
 // HasLooseStreams reports whether Tidier.NextStreams may have work. It takes no lock.
-func (s *Store) HasLooseStreams() bool { return s.collections.anyLoose.Load() }
+func (s *Store) HasLooseStreams() bool {
+	return s.collections.anyLoose.Load() || s.awaitedFloorHasRisen()
+}
 
 // NextStreams is Next for the streams that a host should tend. It reports whether it has been round them all.
 func (w *Tidier) NextStreams(s *Store, most int) (ops []record.Op, atEnd bool) {
 	s.mu.lock()
 	defer s.mu.unlock()
+	if s.awaitedFloorHasRisen() {
+		s.loosenAwaiting()
+	}
 	c, turn := &s.collections, tidyTurn{store: s, left: most}
 	var firm []*members
 	from := w.stream
@@ -48,6 +93,7 @@ func (w *Tidier) NextStreams(s *Store, most int) (ops []record.Op, atEnd bool) {
 // wouldTend tries that, and drops the writes.
 func (t *tidyTurn) wouldTend(m *members) (writes bool) {
 	if t.left--; !m.head.Exists || m.head.Type != record.TypeStream {
+		t.store.noteAwaited(m.key, 0)
 		return false
 	}
 	sel := selection{store: t.store, query: &collection.Query{Type: record.TypeStream, By: collection.Name}, budget: &collection.Budget{Work: collection.MaxWork}, snapshot: -1}
@@ -55,7 +101,10 @@ func (t *tidyTurn) wouldTend(m *members) (writes bool) {
 	rows := v.Stream(sel.key, sel.budget, 0)
 	rows.Put = func(string, []byte) { writes, t.left = true, t.left-1 }
 	v.Row = sel.rowState
-	_, m.tip = v.Tend(rows, t.store.Floor())
+	outcome, tip := v.Tend(rows, t.store.Floor())
+	if m.tip = tip; !writes {
+		t.store.noteAwaited(m.key, outcome.Awaited)
+	}
 	t.left -= (collection.MaxWork - rows.Work) / 8
 	return writes
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/record"
 	"atoll/internal/data/status"
 	"atoll/test/drill/scenario"
 	"atoll/test/sim/memfs"
@@ -285,6 +286,24 @@ func TestHistoryAgesOnlyByTimeThatHasPassed(t *testing.T) {
 		b.Run(age / 2)
 		b.awaitValues("k", "later", "earlier")
 		b.Run(age)
+		b.awaitValues("k", "later")
+	})
+}
+
+func TestNoConflictIsRemovedWhileANodeIsAway(t *testing.T) {
+	t.Parallel()
+	const age = 20 * time.Second
+	unjudged(t, twoPairs, keepingHistoryFor(age), func(b bench) {
+		b.set("a-1", "k", "earlier")
+		b.save("a-1", record.ReplaceOp([]byte("k"), []byte("later")))
+		b.Run(age / 4)
+		b.Kill(b.Machine("b-1"), true)
+		b.Run(2 * age)
+		if got := b.values(b.Machine("a-1"), "k"); len(got) != 2 {
+			b.t.Error("with a node off, the key has", got)
+		}
+		b.Start(b.Machine("b-1"), scenario.DiskKept)
+		b.Run(age / 2)
 		b.awaitValues("k", "later")
 	})
 }

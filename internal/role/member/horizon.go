@@ -126,7 +126,7 @@ func (n *Node) moveHorizon(now time.Duration) {
 	n.shareUpgrade(now)
 	a := &n.ageing
 	age := max(a.agreed, a.asked)
-	if _, hosting := n.duty.(*order.Host); a.agreed == 0 || age == forEver || !hosting || !n.whole() || n.duty.Sealed() || now < a.moveAt {
+	if _, hosting := n.duty.(*order.Host); a.agreed == 0 || age == forEver || !hosting || !n.whole() || n.duty.Sealed() || now < a.moveAt || n.view.Absent > 0 {
 		return
 	}
 	held := a.horizon(now, age)

@@ -100,7 +100,7 @@ func parseRead(a *arguments) Command {
 				s.list(1)
 				s.give(id)
 			} else {
-				s.Resume, s.Lagging = slices.MaxFunc(append(s.tips(), ID{}), ID.compare).String(), !s.whole()
+				s.Resume, s.Lagging = slices.MaxFunc(append(slices.Concat(s.tips()), ID{}), ID.compare).String(), !s.whole()
 			}
 		}
 	}
@@ -247,7 +247,7 @@ func (s *stream) firstHeldAfter(bound ID) (found ID, ok bool) {
 	found = lastID
 	for _, r := range s.graph().all {
 		id, has := first(s.inRun(s.lastUpTo(r.start.tag(), bound)))
-		if has && found.after(id) && s.holdsUpTo(id) {
+		if has && found.after(id) && s.holdsUpTo(id) && !s.isBarred(r) {
 			found = id
 		}
 	}
@@ -271,7 +271,7 @@ func (s *stream) heldAfter(at ID) iter.Seq[ID] {
 func (s *stream) wayOn(at ID) ID {
 	for r := range s.runsFrom(at) {
 		for _, l := range r.after {
-			if l.end.tag() == at.tag() && !at.after(l.end) && s.holdsUpTo(r.start) {
+			if !r.waits && l.end.tag() == at.tag() && !at.after(l.end) && s.holdsUpTo(r.start) {
 				return l.via
 			}
 		}

@@ -87,6 +87,8 @@ type Rows struct {
 	Log        uint64                          // names the host's
 	Seed       uint64                          // differs for each command in the mesh
 	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups
+	Loose      bool                            // its graph may have forked
+	Coming     func(name string) bool          // if it is Behind: the merge may change that row
 
 	// Removed reports, if it is Behind, whether a merge is bringing the removal of an entry.
 	// If the host waits for that answer or an earlier one, the command will run again.
@@ -130,6 +132,14 @@ const (
 // IsGroups reports whether a row belongs to a consumer group.
 func IsGroups(name string) bool {
 	return strings.HasPrefix(name, groupRow) || strings.HasPrefix(name, ofGroup)
+}
+
+// Copied is the value of a row in a copy of its stream.
+func Copied(name string, value []byte) []byte {
+	if name == tailRow { // no host may add to a run that has gone on since
+		return []byte{}
+	}
+	return value
 }
 
 // IsEntryOrGroup reports whether a row is one of those, and not a note about them.
@@ -279,13 +289,11 @@ func StartOf(name string) string {
 func Loaded(name string, value []byte) (_ []byte, problem string) {
 	kind, _, _ := strings.Cut(name, " ")
 	switch fields := Unpack(value); {
-	case name == tailRow: // no host may add to a run that has gone on since
-		return []byte{}, ""
-	case name == deletedRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == groupRow, kind+" " == ofGroup:
+	case name == tailRow, name == deletedRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == groupRow, kind+" " == ofGroup:
 	case !named(name).minted() || named(name).name() != name || named(name).ms > maxTime:
 		return nil, "a stream takes only the IDs that Atoll has given"
 	case len(fields) == 0 || len(fields)%2 != 0 || len(value) > MaxEntryBytes:
 		return nil, `an entry must have up to 60 KiB of fields and values, as in "4:what 4:fire"`
 	}
-	return value, ""
+	return Copied(name, value), ""
 }

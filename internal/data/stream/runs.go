@@ -21,6 +21,7 @@ type run struct {
 	listed bool   // it has its row. Another island's DEL can leave entries without one
 	before uint64 // how many entries were added before it
 	after  []link
+	waits  bool // see waiting.go
 
 	// These are set in a graph.
 	last  ID   // the last that it is known to have given
@@ -46,7 +47,7 @@ const (
 
 func (s *stream) run(start ID) *run {
 	fields, ok := s.fields(runRow+start.name(), 1)
-	r := &run{start: start, listed: ok, before: number(fields[0])}
+	r := &run{start: start, listed: ok, before: number(fields[0]), waits: fields[len(fields)-1] == waitsMark}
 	for fields = fields[1:]; len(fields) > 1; fields = fields[2:] {
 		r.after = append(r.after, link{named(fields[0]), named(fields[1])})
 	}
@@ -205,21 +206,26 @@ func (s *stream) reach(r *run) ID {
 	return later(s.before(tag, gap), r.start)
 }
 
-// tips gives the ends of the ready runs that no ready run follows.
-func (s *stream) tips() (tips []ID) {
+// tips gives the ends of the ready runs that no ready run follows. Those of runs that wait come apart, the earliest first.
+func (s *stream) tips() (tips, waiting []ID) {
 	followed := map[uint64]ID{}
 	for _, r := range slices.Backward(s.graph().all) {
 		if !r.ready {
 			continue
 		}
-		if end := s.reach(r); !r.spent && end.after(followed[end.tag()]) {
+		switch end := s.reach(r); {
+		case r.spent || !end.after(followed[end.tag()]):
+		case r.waits:
+			waiting = slices.Insert(waiting, 0, end)
+		default:
 			tips = append(tips, end)
 		}
-		for _, l := range r.after {
-			followed[l.end.tag()] = later(followed[l.end.tag()], l.end)
+		for i := 0; i < len(r.after) && !r.waits; i++ {
+			end := r.after[i].end
+			followed[end.tag()] = later(followed[end.tag()], end)
 		}
 	}
-	return tips
+	return tips, waiting
 }
 
 // missed gives, in order, the parts of what an ID stands for that are not in seen. It adds them there.
@@ -261,7 +267,6 @@ func (s *stream) begin(tips ...ID) ID {
 		}
 	}
 	r.start = s.mint()
-	var fields []string
 	for i, tip := range tips {
 		next := r.start
 		r.before = g.byTag[tip.tag()].before + tip.number()
@@ -269,35 +274,67 @@ func (s *stream) begin(tips ...ID) ID {
 			s.put(lateRow+part.start.name(), part.from.name(), part.to.name(), next.name())
 			next, r.before = part.start, r.before+part.to.number()-part.from.number()
 		}
-		r.after, fields = append(r.after, link{tip, next}), append(fields, tip.name(), next.name())
+		r.after = append(r.after, link{tip, next})
 	}
-	s.put(runRow+r.start.name(), append([]string{decimal(r.before)}, fields...)...)
-	s.put(tailRow, r.start.name(), s.owner())
-	s.addRun(r)
+	s.putRun(r)
 	return r.start
 }
+
+// putRun adds one of this host's.
+func (s *stream) putRun(r *run) {
+	fields := []string{decimal(r.before)}
+	for _, l := range r.after {
+		fields = append(fields, l.end.name(), l.via.name())
+	}
+	if r.waits {
+		fields = append(fields, waitsMark)
+	}
+	s.put(runRow+r.start.name(), fields...)
+	s.putTail(r)
+	s.addRun(r)
+}
+
+func (s *stream) putTail(r *run) { s.put(tailRow, r.start.name(), s.owner()) }
 
 // owner differs for another log, and for a copy of the stream under another key.
 func (s *stream) owner() string { return decimal(xxh3.HashSeed(s.Key, s.Log)) }
 
 // unite joins the tips, and gives the one that is left, if any.
-func (s *stream) unite() []ID {
-	tips := s.tips()
+func (s *stream) unite() (tips, waiting []ID) {
+	tips, waiting = s.tips()
 	for len(tips) > 1 {
 		tips = append(tips[2:], s.begin(tips[0], tips[1]))
 	}
-	return tips
+	return tips, waiting
 }
 
-// ownEnd is the end of a run that this host may add to. Another island's DEL ends a run, since it may hide the last number.
-func (s *stream) ownEnd() ID {
+// ownRun is the one that this host may add to, or nil. Another island's DEL ends a run, since it may hide the last number.
+func (s *stream) ownRun() *run {
 	if tail, _ := s.fields(tailRow, 2); tail[1] == s.owner() {
-		start := named(tail[0])
-		if last, _ := s.lastOf(start.tag()); last.number() < maxNumber && s.has(runRow+tail[0]) {
-			return later(last, start)
+		if r := s.run(named(tail[0])); r.listed {
+			return r
 		}
 	}
-	return s.begin(s.unite()...)
+	return nil
+}
+
+// ownEnd is the end of a run of this host's, which readers come to only after all other entries.
+func (s *stream) ownEnd() ID {
+	waits := s.lacksEntries()
+	if r := s.ownRun(); r != nil && r.waits == waits {
+		last, _ := s.lastOf(r.start.tag())
+		if last = later(last, r.start); last.number() < maxNumber && (waits || !s.Loose || s.isOnlyTip(last)) {
+			return last
+		}
+	}
+	if waits {
+		return s.beginWaiting()
+	}
+	return s.begin(s.uniteAll()...)
+}
+
+func (s *stream) isOnlyTip(end ID) bool {
+	return !slices.ContainsFunc(slices.Concat(s.tips()), func(tip ID) bool { return tip.tag() != end.tag() })
 }
 
 // forget marks the runs that have become spent. It removes their rows only once every copy has the mark, and so the trims
@@ -351,7 +388,13 @@ func (s *stream) forget(tip ID) {
 func Tend(rows *Rows) (_ *Outcome, tip uint64) {
 	outcome := Command(func(s *stream) {
 		s.lacks(NoRows)
-		for _, end := range s.unite() {
+		if own := s.ownRun(); s.lacksEntries() {
+			if s.unite(); own != nil && own.waits && s.ownRun().start != own.start {
+				s.putTail(own)
+			}
+			return
+		}
+		for _, end := range s.uniteAll() {
 			if tip = end.tag(); s.whole() {
 				s.forget(end)
 			}

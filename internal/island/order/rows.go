@@ -174,7 +174,7 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 // runOnShown runs an op on a row that has no hidden write.
 func (s *sequencer) runOnShown(st *step, o *opened) (_ record.Result, wrote bool) {
 	if o.kind == record.TypeStream && !o.byCommand {
-		s.dateLoaded(&st.op)
+		s.loadRow(&st.op)
 	}
 	dot, several, stamp := s.builder.Next(), st.op.Several, s.turns.stamp
 	st.op.Several = false // the head has the ties

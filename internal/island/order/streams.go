@@ -102,7 +102,11 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(streamSteps), Bytes: MaxToldBytes - s.told}, s.clock.Now)
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
 	rows.Behind, rows.Removable, rows.Earlier = w == merging, s.removable(key), s.streamGave
-	if rows.Behind {
+	if rows.Loose = st.op.Kind == record.AddEntry && s.store.IsLoose(key); rows.Behind {
+		rows.Coming = func(name string) bool {
+			coming, _ := s.lacked(key, &head)
+			return len(coming) == 0 || s.Scout.MayChange(record.AppendRowKey(nil, record.TypeStream, key, name), coming) // with none, the index lags
+		}
 		rows.Removed = func(name string) (removed, waits bool) {
 			row := &step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeStream, key, name)}}
 			s.completeRow(row, &head)
@@ -164,9 +168,13 @@ func usesGroup(st *step, name string) bool {
 	return st.op.Kind == record.OnStream && stream.IsGroups(name)
 }
 
-// dateLoaded lets an entry or a group that is restored or copied beat another island's earlier removal.
-func (s *sequencer) dateLoaded(op *record.Op) {
-	if _, _, name := record.SplitRowKey(op.Key); s.Level >= level.Dates.Level && stream.IsEntryOrGroup(string(name)) {
+// loadRow readies the write of a row that is restored or copied. An entry or a group must beat another island's earlier removal.
+func (s *sequencer) loadRow(op *record.Op) {
+	_, _, name := record.SplitRowKey(op.Key)
+	if op.Kind == record.Set {
+		op.Value = stream.Copied(string(name), op.Value)
+	}
+	if s.Level >= level.Dates.Level && stream.IsEntryOrGroup(string(name)) {
 		op.Merging = record.Dated
 	}
 }

@@ -58,6 +58,13 @@ func (s *Store) loosenAwaiting() {
 	}
 }
 
+// IsLoose is false only for a stream whose runs are all joined.
+func (s *Store) IsLoose(key []byte) bool {
+	defer s.mu.read().RUnlock()
+	m := s.collections.byKey[string(key)]
+	return m != nil && m.loose
+}
+
 // HasLooseStreams reports whether Tidier.NextStreams may have work. It takes no lock.
 func (s *Store) HasLooseStreams() bool {
 	return s.collections.anyLoose.Load() || s.awaitedFloorHasRisen()

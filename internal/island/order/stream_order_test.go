@@ -1,0 +1,103 @@
+package order
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+)
+
+// A blindScout learns nothing ahead of a merge.
+type blindScout struct{}
+
+func (blindScout) State(time.Duration, []byte, frontier.Frontier) (record.State, bool) {
+	return record.State{}, true
+}
+func (blindScout) MayChange([]byte, frontier.Frontier) bool { return true }
+func (blindScout) Rows(time.Duration, []byte, frontier.Frontier, int) (store.Roster, bool) {
+	return store.Roster{}, true
+}
+
+// One app adds at the far site in each split, and at the host from the heal on. The merge brings the head first, and the rows bit by bit.
+func TestAReaderGetsOneWritersEntriesInOrderThroughMerges(t *testing.T) {
+	for seed := range *histories / 15 {
+		r, sites := rand.New(rand.NewPCG(seed, 3)), newLogSites(2)
+		host, far := sites[0], sites[1]
+		host.Scout, host.Lacks = blindScout{}, func(_ []byte, records frontier.Frontier) (coming, away frontier.Frontier) {
+			return records.Minus(host.held), nil
+		}
+		added, cursors, got := 0, []string{"0", "0", "0"}, make([][]int, 3)
+		follow := func(i int, s logSite) {
+			for id, value := range entriesIn(s.read("XREAD STREAMS k %s", cursors[i])) {
+				if cursors[i] = id; value != "other" {
+					n, _ := strconv.Atoi(value)
+					got[i] = append(got[i], n)
+				}
+			}
+		}
+		work := func(at logSite) {
+			for range r.IntN(6) {
+				switch r.IntN(6) {
+				case 0:
+					host.write("XADD k * n other")
+				case 1:
+					host.tidy()
+				case 2:
+					follow(0, host)
+					follow(1, far)
+				default:
+					added++
+					at.write("XADD k * n %d", added)
+				}
+			}
+		}
+		for range 3 {
+			work(host)
+			far.merge(host.site)
+			split := len(*host.all)
+			work(far)
+			work(far)
+			host.doSteps([]step{{op: record.Op{Kind: record.End, Key: mergedKey}, carries: true, carried: far.store.State(mergedKey)}})
+			for _, b := range (*host.all)[split:] {
+				work(host)
+				host.store.Apply(b)
+				host.held = host.held.Add(b.Range)
+			}
+		}
+		host.tidy()
+		for i := range got {
+			if follow(i, host); len(got[i]) != added || !slices.IsSorted(got[i]) || len(slices.Compact(slices.Clone(got[i]))) != added {
+				t.Fatalf("seed %d: of %d entries, reader %d got %v", seed, added, i, got[i])
+			}
+		}
+	}
+}
+
+func TestAReaderGetsWhatWasAddedToACopyThatWasPutBack(t *testing.T) {
+	sites, f := newLogSites(2), follower{got: map[string]int{}}
+	north, south := sites[0], sites[1]
+	copyTo := func(from, to string) {
+		north.do(record.Op{Kind: record.Read, Key: []byte(from)}, record.Op{Kind: record.Copy, Key: []byte(to), Match: []byte(from)})
+	}
+	for n := range 5 {
+		if north.write("XADD k * n %d", n); n == 1 {
+			copyTo("k", "spare")
+		}
+	}
+	south.merge(north.site)
+	copyTo("spare", "k")
+	north.write("XADD k * n north")
+	south.write("XADD k * n south")
+	f.read(south, 0)
+	north.merge(south.site)
+	north.tidy()
+	if f.read(north, 0); len(north.entries()) != 4 || fmt.Sprint(f.got) != "map[0:1 1:1 2:1 3:1 4:1 north:1 south:1]" {
+		t.Errorf("the stream has %v, and its reader got %v", north.entries(), f.got)
+	}
+}

@@ -82,6 +82,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [One check that a collection is whole, and rows that come ahead of a merge](decisions/whole-collections.md)
 - [Streams: an ID that stands for a set](decisions/streams.md)
 - [How a group's commands merge](decisions/groups-in-a-merge.md)
+- [Counts after different deadlines add up](decisions/windows.md)
 - [What a second reader found in collections and scripts](decisions/testing-the-types.md)
 - [What a new tester found in streams, carrying and lost collections](decisions/testing-streams-and-carrying.md)
 

@@ -11,3 +11,5 @@
 **Test.** `TestGroupsMergeByTheOrderOfTheirCommands`, and the case `types/losing-destroy-erases-pending-entries`.
 
 **Cost.** `SETID` writes up to 256 KiB of rows, or about 3,500 deliveries. **Any beyond those are still erased.** It also undoes the other side's `DELCONSUMER`.
+
+This fix has been [replaced](losing-destroy-erased-many-deliveries.md).

@@ -14,3 +14,14 @@
 - **Marks** belong to a round. A new group's round is named after its place and the delete before it, so two sides that make it alike share one. `SETID` begins a round too. If it goes forward, the marks of the last three still count, or the other side's acknowledged entries would come again.
 
 At first a `SETID` that went forward kept its round. A tester showed that its marks then counted even where it had lost.
+
+## Generations after all
+
+Ending the deliveries at a `DESTROY` loses them if the `DESTROY` loses.
+
+| Option | Verdict |
+|---|---|
+| `SETID` writes them again | Built first. One batch holds about 3,500, and it undid the other side's removals. |
+| Keep the value in the ended row, and have a chore bring it back | Not built. Ended rows are in no index, and answers are wrong until the chore has run. |
+| Leave the rows, and hide them by a time in the group's row | Not built. Counting pending entries would need a walk. |
+| Leave the rows, and give the next group other names | Chosen. The generation is a count, and 0 unless a destroyed one still has rows. So two sides that create a group alike still share it, which was the objection above. |

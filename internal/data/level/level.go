@@ -30,6 +30,7 @@ var (
 	Revival     = Feature{"bringing a renewed collection back whole", 2}
 	Dates       = Feature{"merging a stream's groups by the order of their commands", 2}
 	FineScores  = Feature{"counting a score with over 17 decimals", 2}
+	Windows     = Feature{"adding up counts that began after different deadlines", 2}
 	Scripts     = Feature{"a script", 1}
 	Foundings   = Feature{"a stock's founding", 2}
 	RankedRuns  = Feature{"taking back all of an ID's second run", 2}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -16,7 +17,7 @@ import (
 //	sibling = dot, stamp, writer, then by form: set: value; deleted: nothing; any later write: base, tallies
 //	hidden  = optionally a loss: dot with no form, stamp, cause; then a sibling
 //	base    = 0 if never set; else dot, stamp, value if set
-//	tallies = count, then for each: origin number, optionally 0 and a floor, count, sum in two parts
+//	tallies = count, then for each: origin number, optionally 0 and a floor, and if that is 0 a window, count, sum in two parts
 //	value   = 0 for Known; else length + 1, bytes
 //
 // A sibling may be followed by optional parts; see optional.go.
@@ -194,6 +195,8 @@ func (c *Coder) appendSibling(b []byte, s *Sibling) []byte {
 	for _, t := range s.tallies {
 		if b = wire.AppendUint(b, c.number(t.origin)); t.floor != 0 {
 			b = wire.AppendInt(append(b, 0), s.Stamp-t.floor)
+		} else if t.window != 0 {
+			b = wire.AppendInt(wire.AppendInt(append(b, 0), s.Stamp), s.Stamp-t.window)
 		}
 		b = t.sum.appendRest(c.appendSum(wire.AppendUint(b, t.count), t.sum.low))
 	}
@@ -260,7 +263,10 @@ func (c *Coder) readTallies(r *wire.Reader, stamp int64) []tally {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		t := tally{origin: c.origin(r, r.Uint()), count: r.Uint()}
 		if t.count == 0 {
-			if t.floor, t.count = stamp-r.Int(), r.Uint(); t.floor <= 0 {
+			if t.floor = stamp - r.Int(); t.floor == 0 {
+				t.window = stamp - r.Int()
+			}
+			if t.count = r.Uint(); cmp.Or(t.floor, t.window) <= 0 {
 				r.Fail()
 			}
 		}

@@ -46,6 +46,9 @@ func (d Digest) WithSibling(s *Sibling) Digest {
 		if t.floor != 0 { // so that digests from before there were floors stand
 			d = d.With(uint64(t.floor))
 		}
+		if t.window != 0 {
+			d = d.With(uint64(t.window))
+		}
 		d = d.With(uint64(t.origin)).With(t.count).withWide(t.sum)
 	}
 	if l := s.loss; l != (loss{}) {

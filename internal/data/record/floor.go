@@ -82,7 +82,7 @@ func (s *Sibling) unpark() {
 	}
 	s.shares = slices.DeleteFunc(slices.Clone(s.shares), func(sh share) bool {
 		if sh.Author == parked {
-			s.tallies = mergeTallies(s.tallies, []tally{{sh.origin, sh.Floor, sh.count, sh.sum}})
+			s.tallies = mergeTallies(s.tallies, []tally{{origin: sh.origin, floor: sh.Floor, count: sh.count, sum: sh.sum}})
 		}
 		return sh.Author == parked
 	})

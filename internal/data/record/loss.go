@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -26,7 +27,7 @@ const (
 
 func (s Sibling) losing(to *base, why cause) Sibling {
 	s.loss, s.ties, s.life, s.score, s.base.pin = loss{to.dot, to.stamp, why}, nil, nil, 0, nil
-	s.shares, s.base.author, s.deletedRows, s.expiredRows = nil, 0, nil, nil
+	s.shares, s.base.author, s.base.spent, s.deletedRows, s.expiredRows = nil, 0, nil, nil, nil
 	return s
 }
 
@@ -45,7 +46,7 @@ func (s State) Losing() (losers []Sibling) {
 	}
 	winner := s.winner()
 	for _, sibling := range s.siblings {
-		if sibling.base.compare(&winner.base) != 0 && !sibling.life.did(ended) && !winner.base.absorbs(&sibling.base) &&
+		if sibling.base.compare(&winner.base) != 0 && !sibling.life.did(ended) && !winner.base.absorbs(&sibling.base) && !winner.hasAdded(&sibling) &&
 			(sibling.base.kind == TypeString || s.losesAsHead(&sibling)) {
 			losers = append(losers, sibling.losing(winner.victor(), outranked))
 		}
@@ -115,11 +116,23 @@ func (s State) Without(h Horizon) State {
 		if h.Removes(&loser, frontier.Dot{}) || slices.ContainsFunc(all, func(rival Sibling) bool {
 			return rival.base.compare(&loser.base) > 0 && h.Removes(new(loser.losing(rival.victor(), outranked)), frontier.Dot{})
 		}) {
-			s.siblings = slices.DeleteFunc(slices.Clone(s.siblings), func(live Sibling) bool { return live.Dot == loser.Dot })
+			s = s.unlisting(loser.Dot, winner)
 		}
 	}
 	if !s.winner().sameVersion(winner) { // it has carried increments of those losers
 		s.siblings = append(s.siblings, *winner)
+	}
+	return s
+}
+
+// unlisting is s without a loser. One that has a part in the version only ends; see windowsVersion.
+func (s State) unlisting(loser frontier.Dot, winner *Sibling) State {
+	s.siblings = slices.Clone(s.siblings)
+	i := slices.IndexFunc(s.siblings, func(a Sibling) bool { return a.Dot == loser })
+	if a := &s.siblings[i]; s.mayAddWindows(winner) && a.base.precedes(&winner.base) {
+		a.life, a.base.spent = cmp.Or(a.life, new(life)).after(ended), nil
+	} else {
+		s.siblings = slices.Delete(s.siblings, i, i+1)
 	}
 	return s
 }

@@ -32,6 +32,7 @@ const (
 	isDated                         // with no bytes
 	hasScore                        // 8 bytes
 	hasPin                          // see pin.go
+	hasSpent                        // see windows.go
 	unknownParts
 )
 
@@ -72,6 +73,9 @@ func (s *Sibling) mask() mask {
 	}
 	if s.base.pin != nil {
 		m |= hasPin
+	}
+	if s.base.spent != nil {
+		m |= hasSpent
 	}
 	return m
 }
@@ -114,6 +118,9 @@ func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
 	}
 	if m&hasPin != 0 {
 		b = c.appendPin(b, s.base.pin)
+	}
+	if m&hasSpent != 0 {
+		b = c.appendSpent(b, &s.base)
 	}
 	return b
 }
@@ -160,6 +167,9 @@ func (c *Coder) readOptional(r *wire.Reader) {
 	if m&hasPin != 0 {
 		s.base.pin = c.readPin(r)
 	}
+	if m&hasSpent != 0 {
+		c.readSpent(r, &s.base)
+	}
 }
 
 func (a *base) typeByte() byte {
@@ -197,5 +207,5 @@ func (d Digest) withOptional(s *Sibling) Digest {
 	if s.base.pin != nil {
 		d = d.withPin(s.base.pin)
 	}
-	return d.withShares(s.shares)
+	return d.withSpent(s.base.spent).withShares(s.shares)
 }

@@ -50,7 +50,7 @@ func (t *takeBack) append(b []byte) []byte {
 }
 
 func readTakeBack(r *wire.Reader) takeBack {
-	return takeBack{tally{frontier.Origin(r.Fixed()), r.Int(), r.Uint(), readWide(r.Int(), r)}, uint32(r.Uint()), frontier.ReadDot(r), uint32(r.Uint())}
+	return takeBack{tally{origin: frontier.Origin(r.Fixed()), floor: r.Int(), count: r.Uint(), sum: readWide(r.Int(), r)}, uint32(r.Uint()), frontier.ReadDot(r), uint32(r.Uint())}
 }
 
 // takeBacksInOp fit an Op's Value.
@@ -199,7 +199,7 @@ func (r *Recount) Ops() (ops []Op) {
 func (s Sibling) lessened(backs []*takeBack) Sibling {
 	var named []tally
 	for _, b := range backs {
-		named = append(named, b.tally)
+		named = append(named, s.inPlace(b.tally))
 	}
 	s.tallies = mergeTallies(s.tallies[:min(len(s.tallies), takeBacksInOp)], named)
 	return s
@@ -222,7 +222,7 @@ func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) 
 	winner := s.winner()
 	var missing []tally
 	for _, b := range s.lacked(&op, winner) {
-		missing = append(missing, b.tally)
+		missing = append(missing, winner.inPlace(b.tally))
 	}
 	if len(missing) == 0 {
 		return s, nil, Result{Status: Skipped}

@@ -44,7 +44,8 @@ type base struct {
 	stamp  int64
 	era    int64 // 0, unless that value has ended and counting has gone on; see reborn
 	value  []byte
-	pin    *pin // see pin.go
+	pin    *pin   // see pin.go
+	spent  *spent // see windows.go
 	exists bool
 	author Author // see claim.go; a history does not keep it
 	kind   Type   // if it is no string, value is an extent; see head.go
@@ -57,6 +58,7 @@ type base struct {
 type tally struct {
 	origin frontier.Origin
 	floor  int64 // 0, or above the base's stamp; see floor.go
+	window int64 // 0, or 1 more than the lesser era in which it was counted; see windows.go. It then has no floor
 	count  uint64
 	sum    wide
 }
@@ -66,6 +68,11 @@ func originNamed(d Digest) frontier.Origin { return 1 + frontier.Origin(d>>1) }
 
 // compareTallies is 0 for two of which one includes the other.
 func compareTallies(a, b tally) int {
+	return cmp.Or(compareSources(a, b), cmp.Compare(a.window, b.window))
+}
+
+// compareSources leaves out the windows.
+func compareSources(a, b tally) int {
 	return cmp.Or(cmp.Compare(a.origin, b.origin), cmp.Compare(a.floor, b.floor))
 }
 
@@ -103,9 +110,9 @@ func (s Sibling) Clone() Sibling {
 
 // String gives all of s, for a test's or a simulator's report.
 func (s Sibling) String() string {
-	pinned := *s.base.pinned()
-	s.base.pin = nil
-	return fmt.Sprint(s.Write, s.base, pinned, s.tallies, s.ties, s.loss, *cmp.Or(s.life, new(life)))
+	pinned, spent := *s.base.pinned(), s.base.spent.all()
+	s.base.pin, s.base.spent = nil, nil
+	return fmt.Sprint(s.Write, s.base, pinned, spent, s.tallies, s.ties, s.loss, *cmp.Or(s.life, new(life)))
 }
 
 // Size is the memory that s points to.
@@ -172,8 +179,12 @@ func (s *Sibling) fold(other *Sibling) {
 		return
 	}
 	s.ties = s.ties.Union(other.ties)
+	spent := s.base.spent
+	if other.base.spent != nil {
+		spent = spent.with(other.base.spent.all())
+	}
 	s.foldLife(other)
-	if s.base.isStock() {
+	if s.base.spent = spent; s.base.isStock() {
 		s.foldStock(other)
 	} else {
 		s.tallies = mergeTallies(s.tallies, other.tallies)

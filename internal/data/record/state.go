@@ -164,6 +164,13 @@ func (s State) winner() *Sibling {
 		s.unite(groups)
 		return &groups[0]
 	}
+	top := s.topCount(groups)
+	top.addWindows(groups[1:])
+	return top
+}
+
+// topCount is the first of the groups of s, which is a string, with the others' increments that count on its base.
+func (s State) topCount(groups []Sibling) *Sibling {
 	groups[0].gatherShares(s.siblings)
 	for i := 1; i < len(groups); i++ {
 		if groups[0].base.absorbs(&groups[i].base) {
@@ -258,7 +265,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	var replacedRows frontier.Frontier
 	switch {
 	case op.Kind == Incr:
-		winner = op.Under.baseFor(winner)
+		winner = op.baseFor(winner)
 		if in.siblings[0] = winner.incremented(op, w, in.tallies[:0]); op.pinFloor() != 0 && IsRow(op.Key) {
 			in.siblings[0].pinCount(op.Floor, winner)
 		}

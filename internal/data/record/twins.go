@@ -142,7 +142,7 @@ func (s *Sibling) carries(t twin) bool {
 		return false
 	}
 	dot := t.dot()
-	return s.base.digest() == t.base || s.base.hasAbsorbed(t) || s.base.era <= overText && t.floor > s.base.stamp ||
+	return s.base.digest() == t.base || s.base.hasAbsorbed(t) || s.hasWindowOf(t) || s.base.era <= overText && t.floor > s.base.stamp ||
 		slices.ContainsFunc(s.shares, func(sh share) bool { return s.owes(sh) && sh.origin == dot.Origin && sh.first <= dot.Seq })
 }
 
@@ -151,9 +151,9 @@ func (s *Sibling) lostWith(t twin) bool {
 	return t.nth > 0 && s.carries(t) && s.tally(t.run.Dot.Origin, t.floor).count >= t.nth
 }
 
-// tally gives the zero one if s has none such.
+// tally gives the zero one if s has none such, in any window.
 func (s *Sibling) tally(o frontier.Origin, floor int64) tally {
-	if i, found := slices.BinarySearchFunc(s.tallies, tally{origin: o, floor: floor}, compareTallies); found {
+	if i, found := slices.BinarySearchFunc(s.tallies, tally{origin: o, floor: floor}, compareSources); found {
 		return s.tallies[i]
 	}
 	return tally{}

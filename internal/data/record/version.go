@@ -21,6 +21,8 @@ func (s State) Version() string {
 		return fmt.Sprintf("%016x-%016x-%016x-%016x-%s", winner.base.rank(), 0, 0, s.Past().Len(), winner.version())
 	case winner.base.pin != nil: // it may overrule timers, and a SET that it outranks may replace increments that it has counted
 		return winner.versionAt(s.Past().Len())
+	case s.mayAddWindows(winner):
+		return s.windowsVersion(winner)
 	default:
 		return winner.version()
 	}
@@ -32,7 +34,7 @@ func (s State) Written() bool { return len(s.siblings) > 0 }
 // SameVersion compares the versions of s and t, as a rule without making their text.
 func (s State) SameVersion(t State) bool {
 	winner, other := s.winner(), t.winner()
-	if winner.base.kind != TypeString && (s.Forked() || t.Forked()) || winner.base.pin != nil || other.base.pin != nil {
+	if winner.base.kind != TypeString && (s.Forked() || t.Forked()) || winner.base.pin != nil || other.base.pin != nil || s.mayAddWindows(winner) || t.mayAddWindows(other) {
 		return s.Version() == t.Version()
 	}
 	return winner.sameVersion(other)

@@ -50,14 +50,12 @@ func (s *stream) destroy(g *group) {
 	s.close(g.rows)
 }
 
-// close can drop a generation's marks, since a SETID that beats it has its own.
 func (s *stream) close(rows string) {
 	if s.PutAs == nil {
 		s.removeUnder(rows)
-		return
+	} else {
+		s.put(rows + closedRow)
 	}
-	s.put(rows + closedRow)
-	s.removeUnder(rows + readRow)
 }
 
 // sweepGroups does some of the work on generations that are not their group's own.
@@ -83,7 +81,7 @@ func (s *stream) sweepGroups() {
 		case g != nil: // it has lost a merge, but nobody has destroyed it
 			room = s.empty(rows, g, room)
 		default:
-			if room == s.removable(0)/2 { // it may need all the room
+			if room == s.removable(0)/2 { // below feature level 2 it needs all the room
 				s.close(rows)
 			}
 			return

@@ -344,7 +344,7 @@ func (s *sequencer) run(st *step) record.Result {
 	}
 	s.claim(st)
 	st.op.Absent, st.op.RestsOn = s.absent(&st.op, state), s.restsOn(&st.op)
-	st.op.Under = s.floorFor(&st.op, state)
+	st.op.Under, st.op.Windows = s.floorFor(&st.op, state), s.Level >= level.Windows.Level
 	st.op.On(s.clock)
 	st.op.KeepsRows = keepsRows
 	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)

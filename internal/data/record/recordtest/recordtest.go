@@ -44,12 +44,12 @@ func (in *island) learn(key string, s record.State, saw Set) {
 
 // Draw makes a history of 1 to 64 steps. Islands change hosts, have unrelated clocks,
 // and learn from each other whole stores, or single records in any order.
-// In about half of the histories, keys have deadlines, and in about half, claims and fractions.
+// In about half of the histories, keys have deadlines, and in about half, claims, fractions and windows.
 func Draw(t *rapid.T) []Step {
 	return draw(t, rapid.Bool().Draw(t, "deadlines"), rapid.Bool().Draw(t, "claims"), false)
 }
 
-// DrawWith is Draw with no claims or fractions, and with deadlines or without.
+// DrawWith is Draw with no claims, fractions or windows, and with deadlines or without.
 func DrawWith(t *rapid.T, deadlines bool) []Step { return draw(t, deadlines, false, false) }
 
 // DrawPinned is Draw with deadlines, some of which follow a doubt.
@@ -97,6 +97,7 @@ func (in *island) write(t *rapid.T, index int, deadlines, claims, pins bool) Ste
 	if claims {
 		s.drawClaims(t)
 		s.drawFraction(t)
+		s.Op.Windows = s.Write.Stamp > 0 // so a few are from before feature level 2
 	}
 	if deadlines {
 		s.applyTimed(t, pins)

@@ -1,0 +1,220 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// Islands that end different deadlines of one counter go on in different eras. The greater must replace a window
+// of counts that it has ended, and add one that it never saw. So a base in a later era says what has been spent before it.
+// One that does not is from before feature level 2, and replaces all. See journal/decisions/windows.md.
+
+// spent has, for each origin, the last era in which its counts have ended. Origin 0 stands for all.
+// The latest come first. It is never changed in place, and a history does not keep it.
+type spent struct {
+	eras [maxSpent + 1]spentEra
+	len  int
+}
+
+type spentEra struct {
+	origin frontier.Origin
+	era    int64
+}
+
+// maxSpent origins are told apart. A window that is older than the rest is a conflict.
+const maxSpent = 4
+
+func (s *spent) all() []spentEra {
+	if s == nil {
+		return nil
+	}
+	return s.eras[:s.len]
+}
+
+// with is never nil.
+func (s *spent) with(more []spentEra) *spent {
+	all, next := slices.Concat(s.all(), more), new(spent)
+	slices.SortFunc(all, func(a, b spentEra) int { return cmp.Or(cmp.Compare(b.era, a.era), cmp.Compare(a.origin, b.origin)) })
+	for _, e := range all {
+		if !next.has(e) {
+			if next.len == maxSpent {
+				e.origin = 0
+			}
+			next.eras[next.len], next.len = e, next.len+1
+		}
+	}
+	return next
+}
+
+func (s *spent) has(e spentEra) bool {
+	return slices.ContainsFunc(s.all(), func(own spentEra) bool { return own.era >= e.era && (own.origin == e.origin || own.origin == 0) })
+}
+
+// eraOf is the one in which a tally on a was counted.
+func (a *base) eraOf(t tally) int64 {
+	if t.window == 0 {
+		return a.era
+	}
+	return t.window - 1
+}
+
+// taken is a tally on a, as a greater era has it.
+func (a *base) taken(t tally) tally {
+	t.window = a.eraOf(t) + 1
+	return t
+}
+
+// spentAtEnd is that of the era which follows s.
+func (s *Sibling) spentAtEnd() *spent {
+	var ended []spentEra
+	if s.base.spent == nil && s.base.era != 0 {
+		ended = append(ended, spentEra{era: s.base.era - 1})
+	}
+	for _, t := range s.tallies {
+		ended = append(ended, spentEra{t.origin, s.base.eraOf(t)})
+	}
+	return s.base.spent.with(ended)
+}
+
+// baseFor is the sibling that the increment op of s builds on.
+func (op *Op) baseFor(s *Sibling) *Sibling {
+	next := op.Under.baseFor(s)
+	if op.Windows && s.base.precedes(&next.base) && !IsRow(op.Key) {
+		next.base.spent = s.spentAtEnd()
+	}
+	return next
+}
+
+// precedes reports whether a is a lesser era of the base of b.
+func (a *base) precedes(b *base) bool { return a.dot == b.dot && a.stamp == b.stamp && a.era < b.era }
+
+// addWindows gives the winner s the running windows, among some lesser groups, that it has not ended. If s has ended, they take its place.
+func (s *Sibling) addWindows(groups []Sibling) {
+	top, known := s.base, s.base.spent
+	if top.spent == nil || top.pin != nil {
+		return
+	} else if s.life.did(ended) {
+		known = s.spentAtEnd()
+	}
+	for i := range groups {
+		g := &groups[i]
+		if !g.base.precedes(&top) {
+			continue
+		} else if g.life.did(ended) {
+			known = known.with(g.base.spent.all())
+			continue
+		}
+		into := s
+		if s.life.did(ended) {
+			into = s.reborn()
+		}
+		if !g.isUnspent(known) || Due(g.deadline(), into.base.era) {
+			continue
+		}
+		*s, known = *into, known.with(g.base.spent.all())
+		taken := slices.Clone(g.tallies)
+		for k := range taken {
+			taken[k] = g.base.taken(taken[k])
+		}
+		s.tallies, s.base.spent = mergeTallies(s.tallies, taken), known
+		s.foldLife(g)
+		s.restOn(g)
+	}
+}
+
+// isUnspent reports whether s is a plain count from nothing, no part of which has ended.
+func (s *Sibling) isUnspent(known *spent) bool {
+	return s.base.kind == TypeString && !s.base.exists && s.base.era != overText && s.base.pin == nil && len(s.tallies) > 0 &&
+		!slices.ContainsFunc(s.shares, s.owes) &&
+		!slices.ContainsFunc(s.tallies, func(t tally) bool { return t.floor != 0 || known.has(spentEra{t.origin, s.base.eraOf(t)}) })
+}
+
+// hasAdded reports whether the winner s has all the counts of a sibling in a lesser era.
+func (s *Sibling) hasAdded(a *Sibling) bool {
+	return s.base.spent != nil && a.base.precedes(&s.base) && len(a.tallies) > 0 && !s.life.did(ended) && !slices.ContainsFunc(a.tallies, func(t tally) bool {
+		i, found := slices.BinarySearchFunc(s.tallies, a.base.taken(t), compareTallies)
+		return !found || s.tallies[i].count < t.count
+	})
+}
+
+// hasWindowOf reports whether s has added the window in which t was counted.
+func (s *Sibling) hasWindowOf(t twin) bool {
+	i, _ := slices.BinarySearchFunc(s.tallies, tally{origin: t.dot().Origin, window: 1}, compareTallies)
+	for ; i < len(s.tallies) && s.tallies[i].origin == t.dot().Origin; i++ {
+		if (&base{dot: s.base.dot, era: s.base.eraOf(s.tallies[i])}).digest() == t.base {
+			return true
+		}
+	}
+	return false
+}
+
+// inPlace puts a correction in the window in which s has an earlier stage of it.
+func (s *Sibling) inPlace(t tally) tally {
+	t.window = s.tally(t.origin, t.floor).window
+	return t
+}
+
+// mayAddWindows reports whether the version of s must be windowsVersion.
+func (s State) mayAddWindows(winner *Sibling) bool {
+	return s.Forked() && winner.base.spent != nil && winner.base.pin == nil
+}
+
+// windowsVersion is that of the greatest era alone, the ranks of the lesser ones, and the sum. So it does not fall when one of them ends.
+func (s State) windowsVersion(winner *Sibling) string {
+	top := s.topCount(group(s.siblings))
+	var lesser []string
+	for i := range s.siblings {
+		if s.siblings[i].base.precedes(&top.base) {
+			lesser = append(lesser, s.siblings[i].rank())
+		}
+	}
+	if lesser == nil {
+		return top.version()
+	}
+	slices.Sort(lesser)
+	lesser = append(lesser, top.version())
+	slices.Reverse(lesser)
+	return strings.Join(lesser, "_") + "-" + string(winner.total().appendText(nil))
+}
+
+// The encoding is
+//
+//	spent = count, then for each: origin number + 1, or 0 for all; the era's distance from the base's
+func (c *Coder) appendSpent(b []byte, of *base) []byte {
+	b = wire.AppendUint(b, uint64(of.spent.len))
+	for _, e := range of.spent.all() {
+		var number uint64
+		if e.origin != 0 {
+			number = c.number(e.origin) + 1
+		}
+		b = wire.AppendInt(wire.AppendUint(b, number), of.era-e.era)
+	}
+	return b
+}
+
+func (c *Coder) readSpent(r *wire.Reader, into *base) {
+	s := new(spent)
+	for n := r.Uint(); n > 0; n-- {
+		if s.len == len(s.eras) {
+			r.Fail()
+			return
+		}
+		e := &s.eras[s.len]
+		if number := r.Uint(); number != 0 {
+			e.origin = c.origin(r, number-1)
+		}
+		e.era, s.len = into.era-r.Int(), s.len+1
+	}
+	into.spent = s
+}
+
+func (d Digest) withSpent(s *spent) Digest {
+	for _, e := range s.all() {
+		d = d.With(uint64(e.origin)).With(uint64(e.era))
+	}
+	return d
+}

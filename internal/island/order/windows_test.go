@@ -1,0 +1,49 @@
+package order
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+// Each wants the increments that site a shows and lists at the end, as sums of their bits.
+func TestCountsThatBeganAfterDifferentDeadlinesAddUp(t *testing.T) {
+	short := func(s string) string {
+		return strings.ReplaceAll("S add string; S EXPIRE 3; S waits 9; S reads; ", "S ", s+" ")
+	}
+	long := func(s string) string { return s + " add string; " + s + " EXPIRE 999; " }
+	for _, c := range []struct {
+		name, steps   string
+		shown, listed writeSet
+	}{
+		{"both run", short("a") + short("b") + long("a") + long("b"), 4 + 8, 0},
+		{"the greater era has ended", short("a") + short("b") + long("a") + short("b"), 4, 0},
+		{"the lesser era has ended", short("a") + short("b") + long("b") + short("a"), 4, 0},
+		{"one is in its first window", long("a") + short("b") + long("b"), 1 + 4, 0},
+		{"a third site counts on", short("a") + short("b") + long("a") + long("b") + "c meets a; a meets b; a add string; c add string; a meets c; ", 4 + 8 + 16 + 32, 0},
+		{"the sum ends", short("a") + short("b") + long("a") + long("b") + "b meets a; " + short("b") + long("b"), 32, 0},
+		{"one has ended what the other has renewed", short("a") + "a add string; b meets a; b EXPIRE 999; " + short("a") + long("a"), 8, 2},
+	} {
+		for _, end := range []string{"a meets b", "b meets a; b EXPIRE 999; a meets b"} {
+			x, problem := tell(strings.Split(c.steps+end, ";"))
+			if shown, _ := x.sites["a"].shown(); problem != "" || shown != c.shown || x.sites["a"].listed != c.listed {
+				t.Errorf("%s: after %q it shows %d and lists %d, want %d and %d; %s", c.name, end, shown, x.sites["a"].listed, c.shown, c.listed, problem)
+			}
+		}
+	}
+}
+
+// An increment that counted twice would clear its bit, and so be lost.
+func TestEveryIncrementOfALimiterIsAccountedFor(t *testing.T) {
+	t.Parallel()
+	choices := strings.Split("add string,add string,add string,add string,EXPIRE 3,EXPIRE 3,EXPIRE 15,EXPIRE 999,reads,reads,meets a,meets b,meets c", ",")
+	for seed := range *histories / 5 {
+		r, steps := rand.New(rand.NewPCG(seed, 4)), make([]string, 45)
+		for i := range steps {
+			steps[i] = string(rune('a'+r.IntN(3))) + " " + choices[r.IntN(len(choices)-3*(i%2))]
+		}
+		if steps, problem := shortest(append(steps, "a meets b", "a meets c", "a reads")); problem != "" {
+			t.Fatalf("%s, after %s", problem, strings.Join(steps, "; "))
+		}
+	}
+}

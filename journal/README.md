@@ -268,6 +268,7 @@ By the name of the file.
 - [An op that wrote nothing ended an expired row](bugs/failed-write-ended-an-expired-row.md)
 - [A new subscriber was told `stale` on a healthy node](bugs/false-stale-after-idle.md)
 - [A cache over eight hops from a keeper refused everything](bugs/far-cache.md)
+- [A write failed in a rolling upgrade, or at a heal](bugs/circled-write-was-refused.md)
 - [Flapping on a long path stopped a side for over 5 s](bugs/far-flapping.md)
 - [A floor over a minute ahead was ignored, and a guessed clock made floors](bugs/far-floors.md)
 - [Two early records of a returning site paused another site's reads](bugs/fetched-records-paused-reads.md)

@@ -13,14 +13,15 @@ import (
 // It is a hash, and two lanes that share one only wait for each other.
 type Lane uint64
 
-func (s Session) lane() Lane { return Lane(s.Writer)<<32 | Lane(s.Number) }
+// Lane is the session's own.
+func (s Session) Lane() Lane { return Lane(s.Writer)<<32 | Lane(s.Number) }
 
 func keyLane(from record.Writer, key []byte) Lane { return Lane(xxh3.HashSeed(key, uint64(from))) }
 
 // Lanes gives those of a request.
 func Lanes(s Session, ops []record.Op) iter.Seq[Lane] {
 	return func(yield func(Lane) bool) {
-		more := yield(s.lane())
+		more := yield(s.Lane())
 		for i := 0; more && i < len(ops); i++ {
 			more = yield(keyLane(s.Writer, ops[i].Key))
 		}

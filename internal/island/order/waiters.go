@@ -54,7 +54,7 @@ type laneEnd struct {
 
 // lanesOf yields the lanes of a request, and whether it only adds to that lane's key.
 func lanesOf(steps []step, yield func(lane Lane, adds bool)) {
-	yield(Session{steps[0].writer, steps[0].session}.lane(), false)
+	yield(Session{steps[0].writer, steps[0].session}.Lane(), false)
 	for i := range steps {
 		st := &steps[i]
 		yield(keyLane(st.writer, st.op.Key), st.op.Kind == record.Incr)

@@ -304,7 +304,7 @@ func (f *Front) endDirect(now time.Duration) {
 // enlist puts a write that went straight to the requester in its lanes, until end.
 func (f *Front) enlist(r *order.Request) (end func()) {
 	j := &job{ops: r.Ops, from: order.Session{Writer: r.Writer, Number: r.Session}}
-	f.lanes.begin(j)
+	f.lanes.begin(j, f.ID)
 	return func() {
 		if f.lanes.end(j); !f.Direct() {
 			f.mayHaveShown(f.now, f.Replica.Seen())
@@ -315,7 +315,7 @@ func (f *Front) enlist(r *order.Request) (end func()) {
 func (f *Front) setSource(source Source) {
 	if source.Node != f.source.Node {
 		f.flush()
-		f.lanes.leave(f.source.Node)
+		f.lanes.leave()
 		f.turnTo(source)
 		f.held.Store(new(f.keeper.held))
 		f.recallReads()
@@ -338,7 +338,9 @@ func (f *Front) setSource(source Source) {
 
 // dispatch reports whether j has left the queue.
 func (f *Front) dispatch(now time.Duration, j *job) bool {
-	circled := j.ops != nil && f.lanes.circled(j, f.source.Node)
+	cameBack := j.ops != nil && f.lanes.cameBack(j)
+	// A node's own chore has no name by which to find its place. It is tried again anyway.
+	circled := cameBack && (j.ops[0].Name.None() || f.holdWrites)
 	blocked := j.ops != nil && !circled && (f.holdWrites || f.lanes.hold(j, f.source.Node))
 	switch {
 	case f.hopeless:

@@ -56,7 +56,9 @@ type job struct {
 	follows frontier.Frontier // see order.Request
 	brings  frontier.Frontier // likewise
 	from    order.Session
-	place   int // in lanes.present, or -1 once its source is a former one
+	place   int    // in lanes.present, or -1 once its source is a former one
+	begun   uint64 // its number among the writes that have gone to a source
+	at      string // where it last went
 
 	claim  order.Claim // whose answer a read is to bring
 	answer []byte      // its results

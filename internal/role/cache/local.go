@@ -182,7 +182,7 @@ func (f *Front) statesOf(j *job) (res result) {
 
 func (f *Front) writeLocally(now time.Duration, j *job, follows frontier.Frontier, partial bool) {
 	f.outrank(j)
-	f.lanes.begin(j)
+	f.lanes.begin(j, f.ID)
 	f.Requester.Submit(now, &order.Request{Ops: j.ops, Writer: j.from.Writer, Session: j.from.Number, Carried: f.carry(j, f.Replica.Held()),
 		Follows: follows, Brings: j.brings, Deadline: j.deadline,
 		Done: func(o order.Outcome) {

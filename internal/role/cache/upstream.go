@@ -124,7 +124,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 		return true
 	}
 	if j.ops != nil {
-		f.lanes.begin(j)
+		f.lanes.begin(j, peer)
 		f.keeper.ration.noteWrite(len(msg) - len(f.out))
 	} else if j.wait == 0 {
 		f.Links.Hurry(peer)

@@ -47,7 +47,6 @@ func (b bench) inMidMerge(inSplit func()) {
 	b.Run(5 * time.Second)
 	b.Do("{do: heal}")
 	b.awaitHost(5*time.Second, "a-0")
-	b.Run(600 * ms) // until the tree has settled, a question for any key can go astray, and cost its write a TRYAGAIN
 }
 
 func (b bench) awaitMerge() {

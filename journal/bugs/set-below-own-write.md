@@ -17,4 +17,8 @@
 **Left then.** A cache forgot these stamps when it restarted, and its next `SET` of the key lost to the one before.
 
 **Closed since.** A cache saves the stamps that are ahead in `meta`, within a second. That is one byte while none is, and about 32 KiB if every group has one.
-`TestAPlainSetOutranksAValueStampedAheadThatItsCacheSavedBeforeARestart` fails without it. A cache that crashes within that second still forgets, as it forgets [what it has shown](returns-with-less.md).
+`TestAPlainSetOutranksAValueStampedAheadThatItsCacheSavedBeforeARestart` fails without it. A cache that crashed within that second still forgot.
+
+**That second.** A cache now withholds a keeper's answers until its disk has any new stamp that is over 2.5 s ahead. `TestAPlainSetOutranksAValueStampedAheadThatItsCacheConfirmedAsItCrashed` fails without it. The cost is one sync of `meta` for each message that brings such a stamp, which only a wrong clock makes.
+
+A floor's stamp is at most 1.8 s ahead, and does not wait, or every doubt would stall all caches. To lose to one, a cache must crash, start, join another island and save the key within that time.

@@ -89,3 +89,24 @@ func TestAPlainSetOutranksAValueStampedAheadThatItsCacheSavedBeforeARestart(t *t
 		})
 	}
 }
+
+// The cache crashes as soon as it has confirmed the first.
+func TestAPlainSetOutranksAValueStampedAheadThatItsCacheConfirmedAsItCrashed(t *testing.T) {
+	t.Parallel()
+	unjudged(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(5 * time.Second)
+		b.set("b-4", "other", "so that its disk names its keeper")
+		keeper, other := b.Machine("b-2"), b.roamingApp()
+		other.token.Floor = keeper.Node.MeshTime(keeper.Clock()) + time.Hour.Milliseconds()
+		other.mustSave("b-2", setOp("k", "another app's"))
+		b.set("b-4", "k", "first")
+		b.Do("{do: split, sides: [[a, b-4], [rest]]}")
+		b.restartNow("b-4")
+		b.Run(8 * time.Second)
+		b.set("b-4", "k", "second")
+		b.Mend()
+		b.awaitValues("k", "second", "first")
+	})
+}

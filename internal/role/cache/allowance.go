@@ -27,9 +27,9 @@ func (f *Front) Allowance() order.Allowance {
 
 func (a *allowance) append(b []byte) []byte { return wire.AppendUint(b, a.packed.Load()) }
 
-// readAllowance takes one that a keeper has sent, if that is the source.
-func (f *Front) readAllowance(now time.Duration, from *keeper, r *wire.Reader) {
-	if packed := r.Uint(); from == f.keeper {
+// takeAllowance takes one that a keeper has sent, if that is the source.
+func (f *Front) takeAllowance(now time.Duration, from *keeper, packed uint64) {
+	if from == f.keeper {
 		f.allowance.packed.Store(packed)
 		f.allowance.toldAt = now
 	}

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"errors"
 	"time"
 
 	"atoll/internal/data/wire"
@@ -13,6 +14,14 @@ import (
 
 // leadSlack, in milliseconds, is what the delay of a reading of the clock explains. No source changes that fast.
 const leadSlack = 100
+
+// farLead, in milliseconds, is more than a floor's. Such a stamp may still be ahead after a crash, so results wait until it is saved.
+const farLead = 2500
+
+var errUnsavedLead = errors.New("a stamp that is far ahead has yet to be saved")
+
+// FarLeads counts those that sources have told of.
+func (f *Front) FarLeads() uint64 { return f.farLeads }
 
 // gatherLeads takes in those of the node's own copy, and returns the time past which a stamp is ahead.
 func (f *Front) gatherLeads(now time.Duration) int64 {
@@ -64,6 +73,8 @@ func (f *Front) ReadLeads(r *wire.Reader) {
 			r.Fail()
 			return
 		}
-		f.leads.Raise(int(group-1), r.Int())
+		if stamp := r.Int(); f.leads.Raise(int(group-1), stamp) && stamp > f.MeshTime(f.now)+farLead {
+			f.farLeads++
+		}
 	}
 }

@@ -17,6 +17,9 @@ const anyLender = ""
 type lenders struct {
 	// Lent reports whether the node's disk names a lender and the followed epoch, or never will. If nil, none need be.
 	Lent func(lender string) bool
+	// LeadsSaved is the same for all that FarLeads has counted.
+	LeadsSaved func() bool
+	farLeads   uint64
 
 	used     []string // since the last ForgetLenders
 	withheld []withheld
@@ -76,7 +79,10 @@ func (f *Front) ShowWithheld(now time.Duration) (peer string, err error) {
 	for err == nil && len(f.withheld) > 0 && f.mayShow(f.withheld[0]) {
 		w := f.withheld[0]
 		f.withheld[0], f.withheld = withheld{}, f.withheld[1:]
-		peer, err = w.from.id, f.showResults(now, w.from, wire.NewReader(w.body), w.packed)
+		if peer, err = w.from.id, f.showResults(now, w.from, wire.NewReader(w.body), w.packed); err == errUnsavedLead {
+			f.withheld = slices.Insert(f.withheld, 0, w)
+			return "", nil
+		}
 	}
 	return peer, err
 }

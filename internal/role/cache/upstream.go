@@ -200,12 +200,29 @@ func (f *Front) onResults(now time.Duration, peer string, r *wire.Reader, packed
 		return err
 	}
 	w := withheld{k, r.Rest(), packed}
-	if !f.mayShow(w) || f.Withholds() {
-		w.body = slices.Clone(w.body)
-		f.withheld, k.askedAt = append(f.withheld, w), 0
-		return nil
+	if f.mayShow(w) && !f.Withholds() {
+		if err := f.showResults(now, k, r.Reset(w.body), packed); err != errUnsavedLead {
+			return err
+		}
 	}
-	return f.showResults(now, k, r.Reset(w.body), packed)
+	w.body = slices.Clone(w.body)
+	f.withheld, k.askedAt = append(f.withheld, w), 0
+	return nil
+}
+
+// next reads how a keeper's position has changed.
+func (p position) next(r *wire.Reader) position {
+	if p.lasting, p.held = r.Bool(), readChange(r, p.held); r.Bool() {
+		p.seen = readChange(r, p.seen)
+	} else {
+		p.seen = p.held
+	}
+	if !p.lasting {
+		p.fallback = readChange(r, p.fallback)
+	}
+	p.listed = readChange(r, p.listed)
+	p.under = readFloorChange(r, p.under)
+	return p
 }
 
 func (f *Front) showResults(now time.Duration, k *keeper, r *wire.Reader, packed bool) error {
@@ -218,19 +235,12 @@ func (f *Front) showResults(now time.Duration, k *keeper, r *wire.Reader, packed
 	// The keys were read after the last message was sent, but perhaps before this one's position was taken.
 	// A copy in the middle of an import has shown more than it holds, but it never goes back on that.
 	hadAll := k.lasting && (k.held.Covers(*f.seen.Load()) || f.hasAllShown == k)
-	partial := r.Bool()
-	if k.lasting, k.held = r.Bool(), readChange(r, k.held); r.Bool() {
-		k.seen = readChange(r, k.seen)
-	} else {
-		k.seen = k.held
+	partial, next, allowance := r.Bool(), k.position.next(r), r.Uint()
+	if f.ReadLeads(r); f.LeadsSaved != nil && !f.LeadsSaved() {
+		return errUnsavedLead
 	}
-	if !k.lasting {
-		k.fallback = readChange(r, k.fallback)
-	}
-	k.listed = readChange(r, k.listed)
-	k.under = readFloorChange(r, k.under)
-	f.readAllowance(now, k, r)
-	if f.ReadLeads(r); k != f.keeper {
+	k.position = next
+	if f.takeAllowance(now, k, allowance); k != f.keeper {
 		f.aheadKnown = false
 	} else if !slices.Equal(k.held, *f.held.Load()) {
 		f.held.Store(new(k.held))

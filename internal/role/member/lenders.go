@@ -10,9 +10,10 @@ import (
 
 // lenders is the node's part in cache/lenders.go.
 type lenders struct {
-	unmet         loans // of earlier runs
-	saving, saved loans // of this run: as in the last meta, and what the disk surely has of that
-	startedAt     time.Duration
+	unmet                   loans  // of earlier runs
+	saving, saved           loans  // of this run: as in the last meta, and what the disk surely has of that
+	savingLeads, savedLeads uint64 // the same for Front.FarLeads
+	startedAt               time.Duration
 }
 
 // loans says whom a run's successor must meet: all the lenders, or else all the outposts, if there are any.
@@ -21,18 +22,30 @@ type loans struct{ lenders, outposts []string }
 
 // lent is Front.Lent. A node whose disk has failed or stalled goes on serving.
 func (n *Node) lent(lender string) bool {
+	l := n.savedLenders()
+	named := slices.Contains(l.saved.lenders, lender) && (len(l.saved.outposts) == 0 || slices.Equal(l.saved.outposts, n.awaitedOutposts()))
+	return named && (n.epochSaved() || n.elector.Following().Epoch.None()) || n.cannotSave()
+}
+
+// leadsSaved is Front.LeadsSaved.
+func (n *Node) leadsSaved() bool {
+	return n.savedLenders().savedLeads == n.front.FarLeads() || n.cannotSave()
+}
+
+func (n *Node) cannotSave() bool { return !n.replica.Healthy() || n.health.DiskStalled() }
+
+func (n *Node) savedLenders() *lenders {
 	l := &n.lenders
 	if n.replica.MetaSaved() {
-		l.saved = l.saving
+		l.saved, l.savedLeads = l.saving, l.savingLeads
 	}
-	named := slices.Contains(l.saved.lenders, lender) && (len(l.saved.outposts) == 0 || slices.Equal(l.saved.outposts, n.awaitedOutposts()))
-	return named && (n.epochSaved() || n.elector.Following().Epoch.None()) || !n.replica.Healthy() || n.health.DiskStalled()
+	return l
 }
 
 // hasNewLender reports whether meta must be saved at once.
 func (n *Node) hasNewLender() bool {
 	saving := n.lenders.saving
-	return n.front.Withholds() && !(slices.Equal(n.front.Lenders(), saving.lenders) && slices.Equal(n.awaitedOutposts(), saving.outposts))
+	return n.front.Withholds() && !(n.lenders.savingLeads == n.front.FarLeads() && slices.Equal(n.front.Lenders(), saving.lenders) && slices.Equal(n.awaitedOutposts(), saving.outposts))
 }
 
 // appendLoans encodes them for the next meta.
@@ -42,6 +55,7 @@ func (n *Node) appendLoans(b []byte) []byte {
 		l.saving.outposts = n.awaitedOutposts()
 	}
 	l.saved.lenders = slices.DeleteFunc(slices.Clone(l.saved.lenders), func(id string) bool { return !slices.Contains(l.saving.lenders, id) })
+	l.savingLeads = n.front.FarLeads()
 	all := l.saving
 	if len(all.lenders) == 0 {
 		all = l.unmet

@@ -18,7 +18,9 @@
 | `log10` | 930 | 0 |
 | Each of the other twelve | 246 to 1,761 | 0 to 14 |
 
-**Tests.** `TestScriptsThatOnceDifferedFromRedis` and `TestWhatOnlyRedisHasLeavesNoScriptHalfDone`.
+A model-run tester of the fix found that script after script then drew the same number (`test/cases/plain/scripts-draw-the-same-number.py`). Their seeds are consecutive, and that generator does not mix its seed. It is now mixed first.
+
+**Tests.** `TestScriptsInARowDrawOtherNumbers`, `TestScriptsThatOnceDifferedFromRedis` and `TestWhatOnlyRedisHasLeavesNoScriptHalfDone`.
 
 **Cost.** Each such function takes 12 more steps; a power takes about 0.4 µs. An endless recursion can no longer be caught by `pcall`.
 

@@ -177,3 +177,13 @@ func TestWhatOnlyRedisHasLeavesNoScriptHalfDone(t *testing.T) {
 		}
 	}
 }
+
+func TestScriptsInARowDrawOtherNumbers(t *testing.T) {
+	script, drawn := compiled(t, "return math.random(3)"), map[string]int{}
+	for seed := range uint64(300) {
+		reply, _ := script.Run(Env{Seed: seed}, testSteps)
+		if drawn[string(reply)]++; drawn[string(reply)] > 130 {
+			t.Fatalf("they drew %v", drawn)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -31,6 +32,7 @@ func NameOf(source []byte) string {
 
 // Run gives the script's reply in RESP3, or nil if a command has ended it, or it would take more than so many steps, or its writes must be undone.
 func (s *Script) Run(env Env, limit int) (reply []byte, steps int) {
+	env.Seed = rand.NewPCG(env.Seed, 0).Uint64() // or near seeds would draw alike
 	m, out := &machine{Env: env, left: limit}, resp.Writer{RESP3: true}
 	defer func() {
 		if steps = limit - max(m.left, 0); m.stopped {

@@ -28,6 +28,7 @@ type scriptHost struct {
 	clock         scriptClock
 	compiled      map[string]*lua.Script // by source
 	compiledBytes int
+	runs          uint64 // so that scripts which write nothing draw other numbers too
 	applying      bool
 	wrote         bool // the running script
 }
@@ -67,7 +68,8 @@ func (h *scriptHost) run(call order.ScriptCall, apply func([]record.Op) ([]recor
 		}
 		h.keep(string(source), script)
 	}
-	r, env := wire.NewReader(call.Value), lua.Env{Keys: call.Keys, Seed: call.Seed}
+	h.runs++
+	r, env := wire.NewReader(call.Value), lua.Env{Keys: call.Keys, Seed: call.Seed + h.runs<<32}
 	for r.Take(record.ScriptNameBytes); r.Len() > 0; {
 		env.Args = append(env.Args, r.Bytes())
 	}

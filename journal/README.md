@@ -328,6 +328,9 @@ By the name of the file.
 - [A request that came before the app port was served could crash the node](bugs/http-before-the-app-port.md)
 - [Profiles skipped the password, and a refused watch never came back](bugs/http-guards.md)
 - [An HTTP client that closed its sending side got 503](bugs/http-half-close.md)
+- [A script's own error passed for a refusal](bugs/scripts-error-passed-for-a-refusal.md)
+- [`PATCH` could not change a collection's deadline](bugs/http-patch-refused-collections.md)
+- [An HTTP reader that started from `$` never got an entry](bugs/http-cursor-from-now-never-moved.md)
 - [HTTP gave an unknown user `default`'s rights](bugs/http-unknown-user.md)
 - [After a thin link failed, an ID ran twice on one connection](bugs/id-ran-twice-after-a-thin-link-failed.md)
 - [IDs alone made a store of one key full](bugs/ids-filled-the-store.md)

@@ -24,7 +24,7 @@ var scriptCommands = []*command{
 
 var scriptReply = &wording{'-', func(c *conn, results []record.Result) {
 	reply := results[len(results)-1].Old
-	for _, code := range []string{"-TRYAGAIN", "-UNCERTAIN", "-STALE", "-NOAUTH", "-WRONGPASS"} { // a client would send the script again, though it has run
+	for _, code := range []string{"-TRYAGAIN", "-UNCERTAIN", "-STALE", "-NOAUTH", "-WRONGPASS", "-NOPERM"} { // a client would send the script again, though it has run
 		if bytes.HasPrefix(reply, []byte(code)) {
 			reply = append([]byte("-ERR "), reply[1:]...)
 		}

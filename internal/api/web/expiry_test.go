@@ -36,6 +36,33 @@ func TestAKeyExpires(t *testing.T) {
 	})
 }
 
+func TestPatchChangesTheDeadlineOfEveryType(t *testing.T) {
+	m := calm(t)
+	for _, node := range []string{meshtest.Keeper, meshtest.Cache} {
+		c, a, prefix := callerOf(t, m, node), appAt(t, m, node, ""), meshtest.Prefix(t)
+		for _, write := range []string{"SET K v", "HSET K f v", "SADD K m", "ZADD K 1 m", "XADD K * f v"} {
+			key := prefix + write[:3]
+			patch := "PATCH /v1/keys/" + key + "?ttl="
+			c.expect(404, "NOT_FOUND", patch+"none", "")
+			a.ask(strings.Replace(write, "K", key, 1))
+			c.expect(204, "", patch+"3600", "")
+			a.expect("EXPIRE "+key+" 3601 LT", "0")
+			for range 2 {
+				c.expect(204, "", patch+"none", "", "Idempotency-Key", key)
+				a.expect("TTL "+key, "-1")
+			}
+		}
+		a.expect("ATOLL.STOCK "+prefix+" camp 1", "1")
+		c.expect(400, "stock", "PATCH /v1/keys/"+prefix+"?ttl=9", "")
+	}
+}
+
+func TestTheRightToGetExIsEnoughToPatchAString(t *testing.T) {
+	m := meshtest.Start(t)
+	appAt(t, m, meshtest.Keeper, "").expect("SET k v", "OK", "ACL SETUSER ward on >ward123 ~k +getex", "OK")
+	callerOf(t, m, meshtest.Keeper).expect(204, "", "PATCH /v1/keys/k?ttl=60", "", basic("ward")...)
+}
+
 func TestTheDashboardShowsADeadline(t *testing.T) {
 	t.Parallel()
 	b, c, prefix := openTab(t), callerOf(t, calm(t), meshtest.Cache), meshtest.Prefix(t)

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
 	"unicode/utf8"
 
+	"atoll/client"
 	"atoll/internal/api/sheet"
 )
 
@@ -115,7 +117,6 @@ func putKey(s *session, key string) error {
 	return s.apply(errCondition, append(command, ttl...)...)
 }
 
-// retimeKey sends GETEX, whose reply tells a missing key from one that had no deadline.
 func retimeKey(s *session, key string) error {
 	ttl, err := ttlOf(s.r, "none", "PERSIST")
 	if err = cmp.Or(err, unconditional(s.r)); err != nil {
@@ -123,7 +124,17 @@ func retimeKey(s *session, key string) error {
 	} else if ttl == nil {
 		return invalid("give ?ttl=SECONDS or ?ttl=none; to set a value, use PUT")
 	}
-	return s.apply(errNoKey, append([]any{"GETEX", key}, ttl...)...)
+	command := []any{"ATOLL.EXEC", 2, "PERSIST", key, 2, "EXISTS", key} // PERSIST gives 0 for a key with no deadline too
+	if len(ttl) > 1 {
+		command = []any{"PEXPIRE", key, ttl[1]}
+	}
+	result, err := s.write(command...)
+	if errors.Is(err, client.ErrForbidden) { // a user may have the rights to strings alone
+		return s.apply(errNoKey, append([]any{"GETEX", key}, ttl...)...)
+	} else if both, ok := result.([]any); ok {
+		result = both[1]
+	}
+	return s.conclude(errNoKey, result, err)
 }
 
 func deleteKey(s *session, key string) error {

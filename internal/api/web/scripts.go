@@ -1,6 +1,12 @@
 package web
 
-import "unicode/utf8"
+import (
+	"errors"
+	"strings"
+	"unicode/utf8"
+
+	"atoll/client"
+)
 
 // runScript is EVAL.
 func runScript(s *session) error {
@@ -23,9 +29,17 @@ func runScript(s *session) error {
 	}
 	result, err := s.write(command...)
 	if err != nil {
-		return err
+		return scriptProblem(err)
 	}
 	return s.reply(map[string]any{"result": asJSON(result)})
+}
+
+// scriptProblem keeps a script's own first word in the message. As a code it could say that nothing was written.
+func scriptProblem(err error) error {
+	if e, ok := errors.AsType[*client.ServerError](err); ok && e.Code != "ERR" && errors.Is(err, client.ErrRejected) && !errors.Is(err, client.ErrForbidden) {
+		return invalid("%s", strings.TrimSpace(e.Code+" "+e.Message))
+	}
+	return err
 }
 
 // asJSON uses an object for each part of a script's reply that JSON has no value for.

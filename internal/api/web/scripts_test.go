@@ -24,8 +24,8 @@ func TestAScriptRunsOverHTTP(t *testing.T) {
 		c.expect(200, `{"result":[1,"é",[],null,{"base64":"/w=="},{"error":"NO beds"}]}`, post, body(`return {1, 'é', {}, false, '\255', {err='NO beds'}}`))
 
 		// A script's own words must not pass for a refusal that is safe to repeat, or for a doubt.
-		for _, code := range []string{"TRYAGAIN", "STALE", "UNCERTAIN", "NOAUTH", "WRONGPASS", "OTHER"} {
-			c.expect(400, "later", post, body("redis.call('INCR', KEYS[1]) return {err='"+code+" later'}"))
+		for _, code := range []string{"TRYAGAIN", "STALE", "UNCERTAIN", "NOAUTH", "WRONGPASS", "NOPERM", "NOSTOCK", "NOSHARE", "OTHER"} {
+			c.expect(400, code+" later", post, body("redis.call('INCR', KEYS[1]) return {err='"+code+" later'}"))
 		}
 		c.expect(400, "ERR", post, body("redis.call('INCR', KEYS[1]) while true do end"))
 		c.expect(400, "ERR", post, body("return ("))
@@ -35,6 +35,6 @@ func TestAScriptRunsOverHTTP(t *testing.T) {
 		}
 		c.expect(400, "If-Match", post, add, "If-Match", "*")
 		c.expect(413, "limit", post, body(strings.Repeat(" ", 64<<10)))
-		c.expect(200, `"value":"16"`, "GET /v1/keys/"+key, "")
+		c.expect(200, `"value":"19"`, "GET /v1/keys/"+key, "")
 	}
 }

@@ -52,12 +52,18 @@ func followStream(s *session, key string) error {
 		return invalid("?after= takes no other parameter, and no condition")
 	}
 	e := entry{Pair: sheet.PairOf(key, "", false), Type: "stream", Cursor: cmp.Or(query.Get("after"), "0")}
-	entries, err := s.NextEntries(s.r.Context(), key, e.Cursor, entriesPerPage)
+	after := e.Cursor
+	if after == "$" || after == "+" { // as a cursor, each would stand for a later end every time
+		after, e.Cursor = "+", "0"
+	}
+	entries, err := s.NextEntries(s.r.Context(), key, after, entriesPerPage)
 	if err != nil {
 		return err
 	}
 	for _, one := range entries {
-		e.Members, e.Cursor = append(e.Members, memberOfEntry(one)), one.ID
+		if e.Cursor = one.ID; query.Get("after") != "$" {
+			e.Members = append(e.Members, memberOfEntry(one))
+		}
 	}
 	return s.reply(e)
 }

@@ -21,13 +21,16 @@ func TestStreamsOverHTTP(t *testing.T) {
 	for _, node := range []string{meshtest.Keeper, meshtest.Cache} {
 		c, a, name := callerOf(t, m, node), appAt(t, m, node, ""), meshtest.Prefix(t)
 		key := " /v1/keys/" + name
-		c.expect(200, `"type":"stream","cursor":"0"}`, "GET"+key+"?after=0", "")
+		for _, start := range []string{"0", "$", "%2B"} {
+			c.expect(200, `"type":"stream","cursor":"0"}`, "GET"+key+"?after="+start, "")
+		}
 		c.expect(200, `{"id":"`, "POST"+key, `{"append": {"what": "fire"}}`)
 		id := entryID.FindString(a.ask("XRANGE " + name + " - +"))
 		fire := `{"type":"stream","member":"` + id + `","fields":[{"member":"what","value":"fire"}]}`
 		c.expect(200, `"members":[`+fire+`]}`, "GET"+key, "")
 		c.expect(200, fire+`],"cursor":"`+id, "GET"+key+"?after=0", "")
 		c.expect(200, `"type":"stream","cursor":"`+id, "GET"+key+"?after="+id, "")
+		c.expect(200, `"type":"stream","cursor":"`+id, "GET"+key+"?after=$", "")
 		c.expect(200, fire, "GET"+key+"?type=stream&member="+id, "")
 		c.expect(200, `"type":"stream"`, "GET /v1/keys?values&prefix="+name, "")
 		c.expect(400, "never changes", "PUT"+key+"?type=stream&member="+id, "x")

@@ -72,3 +72,40 @@ func TestAFailedDeleteLeavesTheOtherIslandsLockToItsHolder(t *testing.T) {
 		})
 	}
 }
+
+// leaveTailWithBothLeaders has the island count on from a value, while its former host and standby are away with a compare-and-set of it that was never saved.
+func (b bench) leaveTailWithBothLeaders(leave func(host, standby *Machine)) {
+	b.Run(6 * time.Second)
+	b.set("a-0", "n", "40")
+	b.Run(time.Second)
+	host, standby := b.Machine("a-0"), b.Machine("a-1")
+	b.Cut(standby, host, true)
+	b.send(host.ID, record.Op{Key: []byte("n"), Value: []byte("100"), Cond: record.IfEqual, Match: []byte("40")})
+	b.awaitTail(standby.ID)
+	b.Run(30 * ms)
+	leave(host, standby)
+	b.Cut(standby, host, false)
+	b.Run(4 * time.Second)
+	b.save("a-2", addOne)
+}
+
+func TestWhatTheLeadersOversleptUndoesNoLaterWrite(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.leaveTailWithBothLeaders(func(host, standby *Machine) { b.pauseAll(6*time.Second, host.ID, standby.ID) })
+		b.Run(8 * time.Second)
+		b.awaitValues("n", "41")
+	})
+}
+
+// The host's disk is the same as an old copy of one that has saved the write.
+func TestOpenWhatTheLeadersCrashedWithUndoesALaterWrite(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.leaveTailWithBothLeaders(func(host, standby *Machine) { b.killAll(host, standby) })
+		b.Mend()
+		b.Run(8 * time.Second)
+		got := fmt.Sprint(b.values(b.Machine("a-2"), "n"))
+		if b.expectFailure(got == "[100 41]", "the value and its conflicts are %s", got); got != "[100 41]" && got != "[41]" {
+			b.t.Errorf("they are %s", got)
+		}
+	})
+}

@@ -23,10 +23,27 @@ func (e *Elector) Dropped() []epoch.Dropped {
 // callsWithout is the list that goes with a call.
 func (e *Elector) callsWithout() []epoch.Dropped { return slices.Concat(e.Dropped(), e.learned) }
 
+// roomForRival reports whether two known nodes are left beside a host and its standby.
+func (e *Elector) roomForRival() bool { return len(e.view.Members)+e.view.Absent >= 4 }
+
+// noteOverslept comes before a call. Two others may have gone on without what a host dropped on waking, so it does too.
+func (e *Elector) noteOverslept() {
+	if !e.overslept || e.role != hosting || !e.roomForRival() {
+		return
+	}
+	e.Node.Seal()
+	for _, d := range e.Node.Dropped() {
+		if len(d.Records) > 0 && !slices.ContainsFunc(e.callsWithout(), d.Equal) {
+			e.learned = append(e.learned, d)
+		}
+	}
+}
+
 // noteDropped leaves out what a host has only just dropped: no epoch has gone on without that, and the next may take it over.
+// That is not so if the host has overslept.
 func (c *call) noteDropped(p report) {
 	for _, d := range p.dropped {
-		if d.Epoch != p.followed && !slices.ContainsFunc(c.dropped, d.Equal) {
+		if (d.Epoch != p.followed || p.overslept && c.roomForRival) && !slices.ContainsFunc(c.dropped, d.Equal) {
 			c.dropped = append(c.dropped, d)
 		}
 	}

@@ -55,10 +55,12 @@ type call struct {
 	// sealedAt is when the first of each epoch's host and standby reported.
 	sealedAt map[epoch.Epoch]time.Duration
 	dropped  []epoch.Dropped // that the members' islands have gone on without
+
+	roomForRival bool
 }
 
 func newCall(next epoch.Epoch) *call {
-	return &call{next, map[string]report{}, map[epoch.Epoch]time.Duration{}, nil}
+	return &call{epoch: next, reports: map[string]report{}, sealedAt: map[epoch.Epoch]time.Duration{}}
 }
 
 func (c *call) add(now time.Duration, p report) {
@@ -163,10 +165,12 @@ func (e *Elector) startCall(now time.Duration, why string) {
 	e.highest++
 	next := epoch.Epoch{Number: e.highest, Host: e.ID, Boot: e.Boot}
 	e.learned = append(e.learned, e.unheeded()...)
+	e.noteOverslept()
 	e.Node.Reporting(e.ID, e.callsWithout())
 	own := e.report(now, next, e.following.Epoch)
 	e.take(baton{own.followed, own.baton})
 	e.call = newCall(next)
+	e.call.roomForRival = e.roomForRival()
 	e.call.add(now, own)
 	e.calledAt, e.outbid, e.betterSince = now, false, 0
 	e.Log.Info("calling an epoch", "epoch", next, "why", why)

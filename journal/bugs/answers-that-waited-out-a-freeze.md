@@ -14,3 +14,9 @@ the last of its packets. The values were not old, but it had not run together wi
 A first script passed without the fix. It needed a short stall first, as the seed had, which makes the node's links outlast the silence.
 
 **What is left.** By reading, a second stall in the middle of emptying the socket moves the bound up to the end of the first.
+
+## The second stall, closed later
+
+An answer that has waited out two stalls, by the socket's stamp, now counts only up to the last packet that came while the node ran. `TestAnswersThatWaitedOutTwoStallsShowNoLaterContact` fails without that. It costs nothing.
+
+Dating the last packet by its stamp did not help, since it came after the node's own. Holding every answer to the stricter bound would stop a starved node for good, since all its packets come while it does not run. That was seen by reading.

@@ -44,6 +44,8 @@ type watch struct {
 
 	// This node's last stall ended at wokeAt, and the last packet before it came at heardBeforeStall.
 	wokeAt, heardBeforeStall time.Duration
+	// The stall before that ended at wokeBefore. The last packet that waited out neither came at heardRunning.
+	wokeBefore, heardRunning time.Duration
 
 	scare, scareAt time.Duration // the longest recent silence, and when it ended
 
@@ -127,6 +129,9 @@ func (l *link) reached(at time.Duration) {
 	if at < w.wokeAt { // a peer that was silent may have run only while this node did not
 		at = min(at, w.heardBeforeStall)
 	}
+	if l.e.now-l.e.waited < w.wokeBefore {
+		at = min(at, w.heardRunning)
+	}
 	l.e.reachedAt = max(l.e.reachedAt, at)
 }
 
@@ -145,7 +150,10 @@ func (l *link) suspect(now time.Duration) {
 // follows also finds out at once whether the peer has given up.
 func (l *link) excuse(now, gap time.Duration) {
 	w := &l.watch
-	w.wokeAt, w.heardBeforeStall = now, l.arrivals.largestAt
+	if a := &l.arrivals; a.largestAt-a.waited >= w.wokeAt { // or else it waited out the stall before
+		w.heardRunning = a.largestAt
+	}
+	w.wokeBefore, w.wokeAt, w.heardBeforeStall = w.wokeAt, now, l.arrivals.largestAt
 	// A starved node is hardly ever running, and would keep a dead host in every view. Its whole search still has to go unanswered.
 	if !w.doubted() || gap >= longestLag {
 		w.confirmedAt, w.verdictAt = min(w.confirmedAt+gap, now), w.verdictAt+gap

@@ -487,6 +487,9 @@ By the name of the file.
 - [Retiring nodes by the manual lost writes](bugs/retiring-loses-writes.md)
 - [A retried renewal undid another app's DEL](bugs/retried-renewal-undid-a-logout.md)
 - [A node that restarted showed less than it had](bugs/returns-with-less.md)
+- [A tail that both leaders had slept on undid a saved increment](bugs/overslept-tail-undid-a-write.md)
+- [A restart in a split forgot a gap](bugs/restart-forgot-a-gap.md)
+- [A paused virtual machine serves on its old proof](bugs/paused-virtual-machine.md)
 - [A node that crashed went back on its last 2 s](bugs/crash-forgot-what-was-shown.md)
 - [A revoked administrator kept its connection](bugs/revoked-admin-stayed-connected.md)
 - [Nodes too small for the store stopped new keys, or their own reads](bugs/room-small-nodes.md)

@@ -49,3 +49,11 @@ But a link that flaps after a merge looks the same. With 200 nodes behind it, ev
 - A node could advertise each epoch as unsaved until it is saved. That is two more adverts from every cache at each election. On paper.
 
 A leaf that its hubs keep in the view while it sleeps gets no note either. That is from reading: my scripts for it gave no old read, with or without the fix.
+
+## Over eight at once, closed later
+
+**Fix.** They get one note for each of their sites, which any node of that site heeds. It names the epoch, so it bars only that epoch's records, and only on a node that has met neither its host nor its standby. The earlier objection was to a note with no epoch.
+
+**Test.** `TestOneOfManyThatWakeAndCrashTogetherKeepsItsDebtThoughItsDiskHangs` gives a value 43 s old without it.
+
+**Cost.** Such a note stays in the keepers' adverts until no node is absent. Past eight notes it names no epoch, and the site's restarted nodes then need an alibi in each merge.

@@ -72,3 +72,7 @@ That was tried later, in five simulated runs of each case, over 3 Mbit/s with 2%
 
 So it helps at 60, at no cost that I could see there. The failure at 36 stays, probably because the one probe that could pass is lost.
 It was not kept. Every real split sends the whole burst just before its election, and with 400 nodes the longest waits are already 4.6 to 4.9 s. That cost was not measured. A limit of several thousand is worth a trial at full size, though any limit only moves the size at which this begins.
+
+## Why no sweep closes it
+
+In one run the split is real. In the other one pair could talk, and its probes were lost or are yet to be sent. Every node has had the same packets, and the first run must have a host within 5 s. More probes only make the second run rarer.

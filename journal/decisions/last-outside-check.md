@@ -83,3 +83,13 @@ Another model read `afbbbf8e`. It is looser, but it excuses only a message withi
 
 On `29ca2a87`, with four cores for each run, nine runs of ten passed, and none lost a saved write. In `jams` with caches, one `ATOLL.ONCE` was saved at 72.2 s, and its repeat through another site answered 2 at 76.6 s.
 The final count was 1. That is not traced, and has no expected failure.
+
+## The exemption after a gap, argued later
+
+`Opening.Foreign` calls a record foreign if it follows a foreign one in its log and another island has it, though this island's holders have it too. Such a record is one of three kinds.
+
+- The holders fetched it in the meeting. It is then judged just as if they had not, and it is younger than the exempt record before it.
+- This island had it earlier. An opening, an account or a proof has then named it, and `Barrier.excuse` exempts nothing that is due, or named and in reach.
+- This island's last epoch saved it, and no proof has named it yet. `excuse` makes that due, unless its host is across a real split.
+
+`TestAnIslandsOwnRecordsAfterAGapAreNotExcusedByAnothersCopy` has the last two, and holds with no change. It fails if that rule of `excuse` is taken out.

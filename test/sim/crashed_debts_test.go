@@ -58,8 +58,8 @@ func TestADebtOutlastsAHungDiskThatItsNodeHadNoTimeToReport(t *testing.T) {
 	}
 }
 
-// To the others that looks like a link that flaps, and so they note nothing.
-func TestOpenOneOfManyThatWakeAndCrashTogetherForgetsADebtIfItsDiskHangs(t *testing.T) {
+// To the others that looks like a link that flaps, and so they note only its site.
+func TestOneOfManyThatWakeAndCrashTogetherKeepsItsDebtThoughItsDiskHangs(t *testing.T) {
 	crashWithADebt(t, debtFaults{sleep: 1900 * ms, alongside: 20})
 }
 
@@ -152,12 +152,7 @@ links:
 				b.Run(5 * time.Second)
 				b.Do("{do: split, sides: [[a], [rest]]}")
 				b.await(5*time.Second, "the merge begins", func(o *Machine) bool { return o != m || m.follows.Host == "b-0" })
-				if faults.alongside == 0 {
-					b.neverStale(saved, 8*time.Second, id)
-				} else {
-					stale := b.firstStale(saved, 8*time.Second, id)
-					b.expectFailure(stale != "", "%s", stale)
-				}
+				b.neverStale(saved, 8*time.Second, id)
 				b.Mend()
 			})
 		})

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"atoll/internal/role/cache"
+	"atoll/test/drill/scenario"
 )
 
 // readTogether begins an MGET as an app would, and calls served with the values. A missing one is empty.
@@ -65,6 +67,32 @@ func TestSeveralKeysShowNoWriteWithoutTheOnesBeforeIt(t *testing.T) {
 		}
 		if !b.t.Failed() && !(complete["b-1"] && complete["b-2"] && complete["b-4"]) {
 			b.t.Errorf("not every reader has shown the last write: %v", complete)
+		}
+		b.Mend()
+	})
+}
+
+// A site loses its gateway, and with it a batch. Its link breaks just as a later one comes, and its keepers restart.
+func TestAGapThatASplitLeavesOpenOutlastsARestart(t *testing.T) {
+	onSeeds(t, strings.Replace(thinPair, "rtt: 20ms", "rtt: 200ms", 1), idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("a-0", "k", "old")
+		b.awaitValues("k", "old")
+		b.Kill(b.Machine("b-0"), true)
+		keepers, keys := []*Machine{b.Machine("b-1"), b.Machine("b-2")}, []string{}
+		for had := keepers[0].Node.Copy(); slices.Equal(had, keepers[0].Node.Copy()); {
+			keys = append(keys, fmt.Sprint("run", len(keys)))
+			b.untilSaved("a-0", func(done func(bool)) { b.setAtSite("a-0", []byte(keys[len(keys)-1]), []byte("v"), done) })
+		}
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(6 * time.Second)
+		b.t.Log(keepers[0].Node.Copy())
+		b.killAll(keepers...)
+		b.startAll(scenario.DiskKept, keepers...)
+		b.Run(8 * time.Second)
+		b.wantOn([]string{"b-1"}, "k", "old")
+		if got := b.together("b-1", keys...); slices.Contains(got[slices.Index(append(got, ""), ""):], "v") {
+			b.t.Errorf("b-1 shows a write without an earlier one: %q", got)
 		}
 		b.Mend()
 	})

@@ -161,9 +161,10 @@ func TestAGapThatASplitLeavesOpenTearsNoRead(t *testing.T) {
 		b.awaitValues("k", "old")
 		b.Kill(b.Machine("b-0"), true)
 		reader, last := b.Machine("b-1"), 0
-		b.tryAll("a-0", setOp("left", "1"), setOp("right", "1"))
+		b.send("a-0", setOp("left", "1"), setOp("right", "1")) // its OK would wait until the gap is filled
 		for had := reader.Node.Copy(); slices.Equal(had, reader.Node.Copy()); last++ {
-			b.insist("a-0", record.Op{Kind: record.Incr, Key: []byte("right"), Delta: 1})
+			b.Run(10 * ms)
+			b.send("a-0", record.Op{Kind: record.Incr, Key: []byte("right"), Delta: 1})
 		}
 		b.Do("{do: split, sides: [[a], [b]]}")
 		b.Run(6 * time.Second)

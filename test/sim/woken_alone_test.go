@@ -29,3 +29,20 @@ func TestAnswersThatWaitedOutAFreezeDoNotKeepALoneNodeServing(t *testing.T) {
 		b.await(5*time.Second, "all are fresh", (*Machine).Fresh)
 	})
 }
+
+func TestOpenAMachineWhoseClockIsPausedWithItServesOnItsOldProof(t *testing.T) {
+	t.Parallel()
+	unjudged(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("b-2", "k", "old")
+		m, pausedAt := b.Machine("b-2"), b.now
+		wake := b.stall(m.ID)
+		b.set("a-0", "k", "new")
+		b.Run(5 * time.Second)
+		m.bootOffset -= b.now - pausedAt
+		served := ""
+		wake()
+		b.readNow(m, "k", func(value string) { served = value })
+		b.expectFailure(served == "old", "as it resumes, it serves %q", served)
+	})
+}

@@ -43,6 +43,19 @@ func (l *Lease) noteHoles(b *Barrier, shown frontier.Frontier) {
 	l.holes = l.holes.Union(b.named.Minus(own).Union(gapsIn(shown).Intersect(own)).Minus(shown).Minus(b.waived))
 }
 
+// OpenGaps is those in a copy's logs that a split has left open, for the node's next run.
+func (l *Lease) OpenGaps(held frontier.Frontier) frontier.Frontier {
+	if g := l.Gate(); g != nil {
+		return gapsIn(held).Intersect(g.gaps)
+	}
+	return gapsIn(held).Intersect(l.holes)
+}
+
+// ResumeGaps takes the last run's. It may have had no time to save those of its last epoch.
+func (l *Lease) ResumeGaps(b *Barrier, held, saved frontier.Frontier) {
+	l.holes = saved.Union(b.excuses.mayHaveOwed(gapsIn(held)).Minus(b.unmerged()))
+}
+
 // listedHoles is those that the Gate can judge key by key.
 func (l *Lease) listedHoles() frontier.Frontier { return l.Gate().Listed().Intersect(l.holes) }
 

@@ -65,9 +65,6 @@ func (x *excuses) forgetMet() {
 // Met reports whether this run has named all that a node held when it began.
 func (b *Barrier) Met(id string) bool { return !b.excuses.stranger(id) }
 
-// MetLastLeaders reports whether it has named all that the last epochs of earlier runs saved.
-func (b *Barrier) MetLastLeaders() bool { return b.vouched && len(b.excuses.earlier) == 0 }
-
 // mayHaveOwed picks the records of the epochs that are left.
 func (x *excuses) mayHaveOwed(records frontier.Frontier) (owed frontier.Frontier) {
 	for _, e := range x.earlier {

@@ -19,6 +19,9 @@ type reminder struct {
 // maxEpochs keeps adverts small. Further reminders name only their node, which then excuses nothing without an alibi.
 const maxEpochs = 8
 
+// anyOf stands for the node in a reminder of a whole site. That lasts until no node is absent.
+func anyOf(site string) string { return "\x00" + site }
+
 func (m reminder) append(b []byte) []byte {
 	return m.lastEpoch.append(wire.AppendFixed(wire.AppendBytes(b, m.node), m.boot))
 }
@@ -34,12 +37,13 @@ func (b *Barrier) reviewReminders(now time.Duration, last, v *view.View) {
 	if v.Absent == 0 { // the others have been forgotten
 		b.reminders = slices.DeleteFunc(b.reminders, func(m reminder) bool { return v.Member(m.node) == nil })
 	}
-	for _, was := range b.leftUnsaved(now, last, v) {
-		b.keepReminder(v, reminder{was.ID, was.Boot, lastEpochOf(b.opening)})
+	for _, m := range b.leftUnsaved(now, last, v) {
+		m.lastEpoch = lastEpochOf(b.opening)
+		b.keepReminder(v, m)
 	}
 	for _, p := range b.accounts.others {
 		for _, m := range p.reminders {
-			if b.keepReminder(v, m); m.node == b.self && m.boot != v.Self.Boot {
+			if b.keepReminder(v, m); m.node == b.self && m.boot != v.Self.Boot || m.node == anyOf(v.Self.Site) {
 				b.heed(m.lastEpoch)
 			}
 		}
@@ -47,20 +51,23 @@ func (b *Barrier) reviewReminders(now time.Duration, last, v *view.View) {
 }
 
 // leftUnsaved picks the nodes that v has lost, and whose disks may not name the followed epoch.
-func (b *Barrier) leftUnsaved(now time.Duration, last, v *view.View) (unsaved []*view.Advert) {
-	var hasty []*view.Advert // have at no time been in the epoch for long enough to report a stall
+func (b *Barrier) leftUnsaved(now time.Duration, last, v *view.View) (unsaved []reminder) {
+	var hasty, sites []reminder // have at no time been in the epoch for long enough to report a stall
 	for was := range last.NotIn(v) {
 		if b.opening.Epoch.None() || v.Member(was.ID) != nil {
 			continue
 		}
 		if a := b.absent.byNode[was.ID]; !was.DiskOK || was.Health&view.Unsaved != 0 {
-			unsaved = append(unsaved, was)
+			unsaved = append(unsaved, reminder{node: was.ID, boot: was.Boot})
 		} else if dueAt := b.followedAt + MaxAge; a.leftAt < dueAt && now >= dueAt && a.backAt > max(b.followedAt, now-MaxAge) {
-			hasty = append(hasty, was)
+			hasty = append(hasty, reminder{node: was.ID, boot: was.Boot})
+			if site := (reminder{node: anyOf(was.Site)}); !slices.ContainsFunc(sites, site.equal) {
+				sites = append(sites, site)
+			}
 		}
 	}
-	if len(hasty) > maxEpochs { // a link flaps, and has no room for a reminder of each node behind it
-		return unsaved
+	if len(hasty) > maxEpochs { // if a link flaps, it has no room for a reminder of each node behind it
+		return append(unsaved, sites...)
 	}
 	return append(unsaved, hasty...)
 }

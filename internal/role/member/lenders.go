@@ -10,15 +10,15 @@ import (
 
 // lenders is the node's part in cache/lenders.go.
 type lenders struct {
-	unmet                   loans  // of earlier runs
-	saving, saved           loans  // of this run: as in the last meta, and what the disk surely has of that
-	savingLeads, savedLeads uint64 // the same for Front.FarLeads
+	unmet                   []loans // of earlier runs
+	saving, saved           loans   // of this run: as in the last meta, and what the disk surely has of that
+	savingLeads, savedLeads uint64  // the same for Front.FarLeads
 	startedAt               time.Duration
 }
 
-// loans says whom a run's successor must meet: all the lenders, or else all the outposts, if there are any.
+// loans says whom a run's successor must meet: its epoch's host or standby, all the lenders, or all the outposts.
 // Those stand in for a host's site that has lost its keepers. They have what it has confirmed, though perhaps not all that it has shown.
-type loans struct{ lenders, outposts []string }
+type loans struct{ lenders, outposts, leaders []string }
 
 // lent is Front.Lent. A node whose disk has failed or stalled goes on serving.
 func (n *Node) lent(lender string) bool {
@@ -51,40 +51,46 @@ func (n *Node) hasNewLender() bool {
 // appendLoans encodes them for the next meta.
 func (n *Node) appendLoans(b []byte) []byte {
 	l := &n.lenders
+	all := l.unmet
 	if l.saving = (loans{lenders: n.front.Lenders()}); len(l.saving.lenders) > 0 {
-		l.saving.outposts = n.awaitedOutposts()
+		o := n.elector.Following()
+		l.saving.outposts, l.saving.leaders = n.awaitedOutposts(), []string{o.Epoch.Host, o.Standby}
+		if !slices.ContainsFunc(all, func(old loans) bool { return slices.Equal(old.append(nil), l.saving.append(nil)) }) {
+			all = append(slices.Clip(all), l.saving)
+		}
 	}
 	l.saved.lenders = slices.DeleteFunc(slices.Clone(l.saved.lenders), func(id string) bool { return !slices.Contains(l.saving.lenders, id) })
 	l.savingLeads = n.front.FarLeads()
-	all := l.saving
-	if len(all.lenders) == 0 {
-		all = l.unmet
-	} else if len(l.unmet.lenders) > 0 {
-		all = loans{lenders: slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.unmet.lenders, all.lenders))))}
+	return wire.AppendList(b, all, loans.append)
+}
+
+func (l loans) append(b []byte) []byte {
+	for _, ids := range [][]string{l.lenders, l.outposts, l.leaders} {
+		b = wire.AppendList(b, ids, func(id string, b []byte) []byte { return wire.AppendBytes(b, id) })
 	}
-	appendID := func(id string, b []byte) []byte { return wire.AppendBytes(b, id) }
-	return wire.AppendList(wire.AppendList(b, all.lenders, appendID), all.outposts, appendID)
+	return b
 }
 
 func readLoans(r *wire.Reader) loans {
-	return loans{wire.ReadList(r, (*wire.Reader).Text), wire.ReadList(r, (*wire.Reader).Text)}
+	ids := func() []string { return wire.ReadList(r, (*wire.Reader).Text) }
+	return loans{ids(), ids(), ids()}
 }
 
-// stepLenders drops the loans of earlier runs once the barrier names all that those nodes have.
-func (n *Node) stepLenders(now time.Duration) {
-	unmet := &n.lenders.unmet
-	if len(unmet.lenders) > 0 {
-		met := func(id string) bool {
+// hasMet reports whether the barrier names all that an earlier run can have shown.
+func (n *Node) hasMet(l loans) bool {
+	allKeep := func(ids []string) bool {
+		return len(ids) > 0 && !slices.ContainsFunc(ids, func(id string) bool {
 			m := n.view.Member(id)
-			return m != nil && m.Standing >= view.Owing && n.barrier.Met(id)
-		}
-		standIns := len(unmet.outposts) > 0
-		*unmet = loans{slices.DeleteFunc(unmet.lenders, met), slices.DeleteFunc(unmet.outposts, met)}
-		if n.barrier.MetLastLeaders() || len(unmet.lenders) == 0 || standIns && len(unmet.outposts) == 0 {
-			*unmet = loans{}
-		}
+			return m == nil || m.Standing < view.Owing || !n.barrier.Met(id)
+		})
 	}
-	n.front.SetUnmet(now, n.lenders.startedAt, len(unmet.lenders) > 0)
+	return slices.ContainsFunc(l.leaders, n.barrier.Met) || allKeep(l.lenders) || allKeep(l.outposts)
+}
+
+func (n *Node) stepLenders(now time.Duration) {
+	l := &n.lenders
+	l.unmet = slices.DeleteFunc(l.unmet, n.hasMet)
+	n.front.SetUnmet(now, l.startedAt, len(l.unmet) > 0)
 	peer, err := n.front.ShowWithheld(now)
 	n.closeIfUnreadable(now, peer, err)
 }

@@ -59,14 +59,14 @@ func (n *Node) noteReturns(now time.Duration, next *view.View) {
 	}
 }
 
-// encodeReturns gives what the next run needs beside its debt: whom that is shared with, how old its parts are, the departures, the stamps that are ahead, and the lenders.
+// encodeReturns gives what the next run needs beside its debt: whom that is shared with, how old its parts are, the departures, the stamps that are ahead, the lenders and the gaps.
 func (n *Node) encodeReturns() []byte {
 	b := wire.AppendList(wire.AppendBytes(nil, n.barrier.Company()), n.front.Debt(), cache.Bequest.Append)
 	b = wire.AppendList(b, slices.Sorted(maps.Keys(n.returns.left)), func(id string, b []byte) []byte {
 		d := n.returns.left[id]
 		return d.Append(wire.AppendFixed(wire.AppendBytes(b, id), d.boot))
 	})
-	return n.appendLoans(n.front.AppendLeads(b))
+	return n.lease.OpenGaps(n.replica.Held()).Append(n.appendLoans(n.front.AppendLeads(b)))
 }
 
 // resumeReturns is the reverse. A folder of an earlier release has none of it.
@@ -82,7 +82,8 @@ func (n *Node) resumeReturns() {
 		return id
 	})
 	n.front.ReadLeads(r)
-	n.lenders.unmet = readLoans(r)
+	n.lenders.unmet = wire.ReadList(r, readLoans)
+	n.lease.ResumeGaps(n.barrier, n.replica.Held(), frontier.Read(r))
 }
 
 // onBequest takes a neighbour's word of this node's last run. It may have served without that word, but must not go on.

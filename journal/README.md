@@ -487,6 +487,7 @@ By the name of the file.
 - [Retiring nodes by the manual lost writes](bugs/retiring-loses-writes.md)
 - [A retried renewal undid another app's DEL](bugs/retried-renewal-undid-a-logout.md)
 - [A node that restarted showed less than it had](bugs/returns-with-less.md)
+- [A starved host kept a lost standby for 5 s](bugs/starved-host-kept-a-lost-standby.md)
 - [A tail that both leaders had slept on undid a saved increment](bugs/overslept-tail-undid-a-write.md)
 - [A restart in a split forgot a gap](bugs/restart-forgot-a-gap.md)
 - [A paused virtual machine serves on its old proof](bugs/paused-virtual-machine.md)

@@ -37,3 +37,14 @@ func TestANodeThatStartsWithoutItsWritesTimesTheBreakFromItsPartner(t *testing.T
 		})
 	}
 }
+
+func TestAStarvedHostTakesAnotherSitesWordThatItsStandbyIsLost(t *testing.T) {
+	onSeeds(t, hqAndCamp(2, 1, 20), idle(), func(b bench) {
+		b.runIn()
+		b.Starve(b.Machine("hq-0"), 200*ms, 8*time.Second)
+		b.Run(500 * ms)
+		b.Do("{do: split, sides: [[hq-1], [rest]]}")
+		b.await(3*time.Second, "the standby has left the view", func(m *Machine) bool { return m.Node.Status().Members < 3 })
+		b.Mend()
+	})
+}

@@ -89,6 +89,9 @@ func (m *Mesh) store(now time.Duration, n *node, a *Advert, from *neighbour) {
 	m.news.add(n)
 }
 
+// sharedSilence is how long this node must have had no ack either, before another site's loss of a neighbour counts.
+const sharedSilence = 400 * time.Millisecond
+
 // doubtLost checks this node's link to each hub, host or standby that a hub of the
 // same site has just lost. Hubs find out first: their links are short and busy.
 func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
@@ -104,6 +107,11 @@ func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
 			m.links.Doubt(now, n.id)
 		case witness.site == m.self.site:
 			m.doubtSite(now, n)
+		case n.site == m.self.site && len(m.adverts[slot].Notice) > 0:
+			// A starved node blames no peer for its own stalls, and would wait for a lost host or standby for seconds.
+			if info, linked := m.links.Peer(n.id); linked && now-info.ReachedAt > sharedSilence {
+				m.links.Doubt(now, n.id)
+			}
 		}
 	}
 }

@@ -124,16 +124,39 @@ func TestANodeThatWasSeenToStopMayHaveRunSince(t *testing.T) {
 	})
 }
 
-// This is an expected failure. The folder is just as after a crash at the split; see journal/bugs/unaccounted-folders.md.
-func TestAFolderFromAnOldCopyAnswersForThoseThatItTookInSince(t *testing.T) {
+// showBirths restarts machines on disks that tell when a file was made. An old disk is then a plain copy, and no snapshot.
+func (b bench) showBirths(machines ...*Machine) {
+	b.killAll(machines...)
+	for _, m := range machines {
+		m.Disk.Birth = 1
+	}
+	b.startAll(scenario.DiskKept, machines...)
+	b.Run(10 * time.Second)
+}
+
+func (b bench) outcomeAfterAnOldDisk() record.Verdict {
+	b.Do("{do: split, sides: [[a], [rest]]}")
+	old := b.Machine("b-0")
+	old.oldDisk = old.Disk.Clone()
+	return b.outcomeOfNewcomersWrite(scenario.DiskOld)
+}
+
+func TestACopiedFolderDoesNotAnswerForThoseThatItsOriginalTookIn(t *testing.T) {
 	unjudged(t, pairAndThree, idle(), func(b bench) {
 		b.refound(3)
-		b.Do("{do: split, sides: [[a], [rest]]}")
-		old := b.Machine("b-0")
-		old.oldDisk = old.Disk.Clone()
-		if got := b.outcomeOfNewcomersWrite(scenario.DiskOld); got != record.Unknown {
-			b.t.Logf("expected failure: the outcome is %v", got)
+		b.showBirths(b.Machine("b-0"))
+		if got := b.outcomeAfterAnOldDisk(); got != record.Unknown {
+			b.t.Errorf("the outcome is %v", got)
 		}
+	})
+}
+
+// The folder is just as after a crash at the split; see journal/bugs/unaccounted-folders.md.
+func TestOpenASnapshotAnswersForThoseThatItsFolderTookInSince(t *testing.T) {
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		b.refound(3)
+		got := b.outcomeAfterAnOldDisk()
+		b.expectFailure(got == record.NotSaved, "the outcome is %v", got)
 	})
 }
 

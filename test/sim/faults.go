@@ -163,7 +163,9 @@ func (w *World) Start(m *Machine, disk scenario.Disk) {
 	case scenario.DiskEmpty:
 		m.Disk = memfs.New(w.rand.Uint64())
 	case scenario.DiskOld:
-		m.Disk = m.oldDisk.Clone()
+		if m.Disk = m.oldDisk.Clone(); m.oldDisk.Birth != 0 {
+			m.Disk.Birth = uint64(w.now)
+		}
 	}
 	lost := m.damaged || disk == scenario.DiskEmpty || disk == scenario.DiskOld
 	m.damaged = false

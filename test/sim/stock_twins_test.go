@@ -145,8 +145,16 @@ func TestAReplacedFolderThatIsPutBackTakesNoStockBelowZero(t *testing.T) {
 	})
 }
 
-// An old copy of a folder looks like the folder itself, after a crash that came before the take.
-func TestOpenAFolderThatAnOldCopyHadReplacedTakesAStockBelowZero(t *testing.T) {
+func TestAFolderThatAnOldCopyHadReplacedTakesNoStockBelowZero(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.showBirths(b.Machine("a-1"))
+		b.putBackTheOnlyCopy(scenario.DiskOld)
+		b.expectShares("0")
+	})
+}
+
+// A snapshot of a folder is the folder itself, after a crash that came before the take.
+func TestOpenAFolderThatASnapshotHadReplacedTakesAStockBelowZero(t *testing.T) {
 	withStock(t, func(b bench) {
 		b.putBackTheOnlyCopy(scenario.DiskOld)
 		total := b.Machine("a-0").Node.Store().State(stockKey).Ledger().Total()
@@ -154,32 +162,69 @@ func TestOpenAFolderThatAnOldCopyHadReplacedTakesAStockBelowZero(t *testing.T) {
 	})
 }
 
-// As above, but the take was saved, and the whole site starts on old copies. That looks like a power cut, so the stock opens again.
-func TestOpenASavedTakeThatOldCopiesHadHiddenTakesAStockBelowZero(t *testing.T) {
+// hideASavedTake starts a whole site on old disks, takes all that it can, and puts one real folder back. It gives the total.
+func (b bench) hideASavedTake(then record.Status) int64 {
+	b.save("a-0", record.SupplyOp(stockKey, record.Delivery{Site: "a", Units: 10}))
+	b.Run(time.Second)
+	site, standby := b.machines[:3], b.Machine("a-1")
+	for _, m := range site {
+		m.oldDisk = m.Disk.Clone()
+	}
+	b.Do("{do: split, sides: [[a], [rest]]}")
+	b.expectTake("a-0", 8, record.Applied)
+	saved := site[0].Node.Held()
+	b.killAll(site...)
+	replaced := standby.Disk
+	b.doAndSettle("{do: heal}")
+	b.startAll(scenario.DiskOld, site...)
+	b.Run(15 * time.Second)
+	b.expectTake("c-1", 10, then)
+	b.Kill(standby, false)
+	standby.oldDisk = replaced
+	b.Start(standby, scenario.DiskOld)
+	b.await(10*time.Second, "the saved take is back", func(m *Machine) bool { return m.Node.Held().Covers(saved) })
+	return b.Machine("a-0").Node.Store().State(stockKey).Ledger().Total()
+}
+
+func TestASavedTakeThatOldCopiesHadHiddenTakesNoStockBelowZero(t *testing.T) {
+	t.Parallel()
+	unjudged(t, threeSites, idle(), func(b bench) {
+		b.showBirths(b.machines[:3]...)
+		if total := b.hideASavedTake(record.NoShare); total != 2 {
+			t.Errorf("the total is %d", total)
+		}
+	})
+}
+
+// With snapshots that is a power cut, so the stock must open again.
+func TestOpenASavedTakeThatSnapshotsHadHiddenTakesAStockBelowZero(t *testing.T) {
 	t.Parallel()
 	unjudged(t, threeSites, idle(), func(b bench) {
 		b.Run(5 * time.Second)
-		b.save("a-0", record.SupplyOp(stockKey, record.Delivery{Site: "a", Units: 10}))
-		b.Run(time.Second)
-		site, standby := b.machines[:3], b.Machine("a-1")
-		for _, m := range site {
-			m.oldDisk = m.Disk.Clone()
-		}
-		b.Do("{do: split, sides: [[a], [rest]]}")
-		b.expectTake("a-0", 8, record.Applied)
-		saved := site[0].Node.Held()
-		b.killAll(site...)
-		replaced := standby.Disk
-		b.doAndSettle("{do: heal}")
-		b.startAll(scenario.DiskOld, site...)
-		b.Run(15 * time.Second)
-		b.expectTake("c-1", 10, record.Applied)
-		b.Kill(standby, false)
-		standby.oldDisk = replaced
-		b.Start(standby, scenario.DiskOld)
-		b.await(10*time.Second, "the saved take is back", func(m *Machine) bool { return m.Node.Held().Covers(saved) })
-		total := b.Machine("a-0").Node.Store().State(stockKey).Ledger().Total()
+		total := b.hideASavedTake(record.Applied)
 		b.expectFailure(total < 0, "the total is %d", total)
+	})
+}
+
+func TestACopyOfAStoppedFolderHoldsItsSharesUnlessTheOriginalHasRunSince(t *testing.T) {
+	withStock(t, func(b bench) {
+		holder := b.Machine("b-0")
+		b.expectTake("a-0", 6, record.Applied)
+		b.showBirths(holder)
+		for _, want := range []record.Status{record.Applied, record.NoShare} {
+			b.stop(holder)
+			if holder.oldDisk = holder.Disk.Clone(); want == record.NoShare {
+				b.Start(holder, scenario.DiskKept)
+				b.Run(3 * time.Second)
+				b.stop(holder)
+			}
+			b.Start(holder, scenario.DiskOld)
+			b.Run(6 * time.Second)
+			b.expectTake("b-1", 1, want)
+		}
+		b.mustForget("a-0", true, "b-0")
+		b.Run(2 * time.Second)
+		b.expectTake("b-1", 3, record.Applied)
 	})
 }
 

@@ -32,12 +32,19 @@ type entry struct {
 func (n *node) listed() bool { return n.site != nil || n.tenure > 0 }
 
 func (n *node) appendEntry(b []byte, described bool) []byte {
-	b = wire.AppendList(appendVersion(b, n.id, n.tenure), n.folders, folder.append)
-	if !described || n.site == nil {
-		return wire.AppendBool(b, false)
+	e := entry{id: n.id, tenure: n.tenure, folders: n.folders}
+	if described && n.site != nil {
+		e.described, e.site, e.near, e.ram, e.addresses = true, n.site.name, n.site.near, n.ram, n.addresses
 	}
-	b = wire.AppendBool(wire.AppendBytes(wire.AppendBool(b, true), n.site.name), n.site.near)
-	return wire.AppendList(wire.AppendUint(b, n.ram), n.addresses, appendAddress)
+	return e.append(b)
+}
+
+func (e *entry) append(b []byte) []byte {
+	if b = wire.AppendBool(wire.AppendList(appendVersion(b, e.id, e.tenure), e.folders, folder.append), e.described); !e.described {
+		return b
+	}
+	b = wire.AppendBool(wire.AppendBytes(b, e.site), e.near)
+	return wire.AppendList(wire.AppendUint(b, e.ram), e.addresses, appendAddress)
 }
 
 func readEntry(r *wire.Reader) entry {

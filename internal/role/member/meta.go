@@ -17,6 +17,7 @@ import (
 	"atoll/internal/data/wire"
 	"atoll/internal/island/election"
 	"atoll/internal/island/fresh"
+	"atoll/internal/mesh/view"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/disk"
 	"atoll/internal/storage/replica"
@@ -138,6 +139,16 @@ func parseMeta(data []byte) (meta, error) {
 		return meta{}, fmt.Errorf("the node's saved state: %w", err)
 	}
 	return m, nil
+}
+
+// metaOfCopy keeps a copied folder from answering for its original, which may have gone on to save more.
+func (n *Node) metaOfCopy(data []byte) []byte {
+	m, err := parseMeta(data)
+	if err != nil || len(m.peers) == 0 || data[0] != metaVersion {
+		return data
+	}
+	m.peers = view.PeersOfCopy(m.peers, n.cfg.ID, n.rand.Uint64())
+	return m.encode()
 }
 
 // resumedPartial says which keys the node's island wrote with no keeper. A damaged copy may have lost their last values.

@@ -174,7 +174,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	var err error
 	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cmp.Or(cfg.CopyOf, cfg.ID), Runner: env.Runner, Pacer: env.Pacer,
 		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, MaxBytes: cfg.Capacity, KeepsOrphans: true, CheckMeta: opens(cfg.release()),
-		Accepted: n.accepted, Showing: n.showing, Applied: n.applied})
+		Copied: n.metaOfCopy, Accepted: n.accepted, Showing: n.showing, Applied: n.applied})
 	if err != nil {
 		return nil, err
 	}

@@ -95,7 +95,9 @@ func (r *Replica) open() error {
 	}
 	if meta.Copied = meta.Copied || p.copied; meta.Copied {
 		r.cfg.Log.Warn("the data folder is a copy, so it may be old; the node serves once it has caught up with a host, or has met every known node")
-		f.ledger.doubtEnd()
+		if f.ledger.doubtEnd(); r.cfg.Copied != nil {
+			f.meta = r.cfg.Copied(f.meta)
+		}
 	}
 	if meta.Fault != nil {
 		r.cfg.Log.Warn("one of the two meta files is bad, so the other is used; nothing is lost", "cause", meta.Fault)

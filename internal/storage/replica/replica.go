@@ -59,6 +59,8 @@ type Config struct {
 	KeepsOrphans bool
 	// CheckMeta, which may be nil, can refuse the folder by its saved state, before any other file is read.
 	CheckMeta func(meta []byte) error
+	// Copied, which may be nil, gives the saved state for a folder that proves to be a copy. The write that ends the evidence saves it.
+	Copied func(meta []byte) []byte
 	// Accepted, which may be nil, is called as Add takes b.
 	Accepted func(b record.Batch)
 	// Showing, which may be nil, is called before the store takes in records: a batch at once, or a parcel key by key.

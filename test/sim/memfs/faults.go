@@ -21,7 +21,7 @@ func (f *FS) Crash() *FS {
 			c.apply(names)
 		}
 	}
-	return copyOf(f.rand.Uint64(), names, func(n *inode) []byte { return n.torn(bytes.Clone(n.durable), f.rand) })
+	return f.copyOf(f.rand.Uint64(), names, func(n *inode) []byte { return n.torn(bytes.Clone(n.durable), f.rand) })
 }
 
 // Kill is Crash for a process that dies, here or where CrashAt struck, while
@@ -31,7 +31,7 @@ func (f *FS) Kill() *FS {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	next := New(f.rand.Uint64())
-	next.names, next.durable, next.changes = f.names, f.durable, f.changes
+	next.names, next.durable, next.changes, next.Birth = f.names, f.durable, f.changes, f.Birth
 	f.crashed, f.names, f.durable, f.changes = true, nil, nil, nil
 	return next
 }
@@ -41,18 +41,19 @@ func (f *FS) Kill() *FS {
 func (f *FS) Clone() *FS {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return copyOf(f.rand.Uint64(), f.names, func(n *inode) []byte { return bytes.Clone(n.data) })
+	return f.copyOf(f.rand.Uint64(), f.names, func(n *inode) []byte { return bytes.Clone(n.data) })
 }
 
 // Synced returns a copy of what any crash would keep. It draws nothing, so it does not change a run.
 func (f *FS) Synced() *FS {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return copyOf(0, f.durable, func(n *inode) []byte { return bytes.Clone(n.durable) })
+	return f.copyOf(0, f.durable, func(n *inode) []byte { return bytes.Clone(n.durable) })
 }
 
-func copyOf(seed uint64, names map[string]*inode, content func(*inode) []byte) *FS {
+func (f *FS) copyOf(seed uint64, names map[string]*inode, content func(*inode) []byte) *FS {
 	out := New(seed)
+	out.Birth = f.Birth
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		out.names[name] = newInode(content(names[name]))
 	}

@@ -20,6 +20,9 @@ var ErrCrashed = errors.New("the machine has crashed")
 
 // An FS is one folder. It is safe for concurrent use.
 type FS struct {
+	// Birth is that of all its files. A Clone keeps it, as a snapshot does.
+	Birth uint64
+
 	mu      sync.Mutex
 	rand    *rand.Rand
 	names   map[string]*inode // as programs see them
@@ -178,5 +181,5 @@ func (f *FS) SyncDir() error {
 // Close implements disk.FS. There is no lock to release.
 func (f *FS) Close() error { return nil }
 
-// Born gives no time, so a Clone is like a snapshot.
-func (f *FS) Born(string) uint64 { return 0 }
+// Born implements disk.FS.
+func (f *FS) Born(string) uint64 { return f.Birth }

@@ -46,3 +46,10 @@ func TestAScriptIsNotSentAgainForTheWordsOfItsError(t *testing.T) {
 		t.Errorf("the call is at stage %d, with %v", k.stage, k.reply.Err)
 	}
 }
+
+// An import has one for each collection, and would use up the island's IDs.
+func TestABulkLoadTakesNoID(t *testing.T) {
+	if k, err := newCall([]any{"ATOLL.LOAD", "k", "hash", "FILL", 0, "f", "v"}, new(Reply)); err != nil || k.kind != unknown {
+		t.Errorf("the call is %+v, %v", k, err)
+	}
+}

@@ -4,10 +4,12 @@
 
 **How it showed.** A stock that was given 12 units granted 22 takes. It then read 0, and forgot the debt after 10 minutes.
 
-**Cause.** Each island's put can be taken at once. The merge undid the second only as far as units were left.
+**Cause.** Each island's put can be taken at once. The merge undid the second only as far as units were left, and only the notes knew of the rest.
 
-**Fix, in part.** The second put is undone in full, with or without its holder. The total is then -10, and later puts pay that off first. The takes themselves [cannot be prevented](../decisions/stock.md#a-put-that-two-islands-spend) while each island may take what it has put.
+**Fix, in part.** The rest is now a debt in the ledger. The stock gets the conflict `-10`, `ATOLL.SHARES` shows the share below zero, and the next puts pay first. The takes themselves [cannot be prevented](../decisions/stock.md#a-put-that-two-islands-spend) while each island may take what it has put.
 
-**Tests.** `TestAPutThatRanTwiceAndWasSpentTwiceShowsAsADebt`, which replaces a test that wanted 0, and `TestOtherSharesMakeUpForAPutThatRanTwice`. The case stays open.
+**What failed.** The first fix let the total go to -10. `TestAStockCountsEachIDOnceThroughSplitsCrashesAndOldDisks` then saw totals down to -35, and the manual promises none below zero.
 
-**Cost.** A total can now be below zero with no operator's act.
+**Tests.** `TestAnOverdraftIsAConflictAndTheNextPutPaysIt`, `TestADebtThatTwoIslandsPayIsPaidOnce`. The case stays open.
+
+**Cost.** A debt takes one more line of the ledger. The conflict stays until it is dismissed, also once the debt is paid.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run tester of transactions (`exact/once-script-keeps-half-a-transfer`, `exact/once-repeat-answers-for-undone-run`).
 
-**How it showed.** Two islands ran one script under one ID, and chose different tanks. The sum was 116, not 111. With different amounts, a repeat answered 110 though 100 had moved.
+**How it showed.** Two islands ran one script under one ID, and chose different tanks. The sum was 116, not 111. With different amounts, a repeat answered 110 though 100 had moved. A later tester found that a stock of 3 gave out 4, if the run that was spared had taken less (`exact/resent-takes-overspend-a-stock`).
 
 **Cause.** Runs were paired key by key, so a key that only one had counted was left. The answer was chosen by time, and the spared run by floor and dot.
 

@@ -8,4 +8,4 @@
 
 **Fix.** `record.CheckRequest` has the decoder's limits. Every command passes it, and gets `ERR`. Every request passes it again as it enters the node's front, so a chore that is too large also fails alone. The cost is three comparisons of lengths for each op, twice.
 
-**Tests.** `TestNoCommandMakesARequestThatCannotBeDecoded` gives extreme arguments to every entry of the command table, bare and under an ID, and decodes what is accepted. `TestAnIDCountsTowardsTheSizeOfARequest` has the transaction.
+**Tests.** `TestNoCommandMakesARequestThatCannotBeDecoded` gives extreme arguments to every entry of the command table, bare and under an ID, and decodes what is accepted. `TestOnlyAnUpgradedMeshGetsARequestOfOver1024Ops` has the transaction.

@@ -26,12 +26,12 @@ The other way was to bind the folder to its word, so that it runs no ID and take
 
 ## Left open: a folder from an old copy
 
-`TestAFolderFromAnOldCopyAnswersForThoseThatItTookInSince` is an expected failure. These runs look the same to X and to the main island:
+`TestOpenASnapshotAnswersForThoseThatItsFolderTookInSince` is an expected failure. These runs look the same to X and to the main island:
 
 1. X is cut off and crashes. It is started in reach again. An ID is asked for, which nobody has used.
 2. X is cut off, and its folder is copied. X takes in two new nodes, stops, gets the copy back, and is started in reach. The two save the ID, and it is asked for.
 
-Only the newcomers know of the difference. Answering `UNKNOWN` in both would need an operator after every crash. A file's inode or birth time would tell a plain copy, but not a snapshot, and was not tried.
+Only the newcomers know of the difference. Answering `UNKNOWN` in both would need an operator after every crash. A file's birth time [tells a plain copy](copied-folder-answered-for-its-original.md), but not a snapshot.
 
 ## Left open: one absent node stops every `NOT_SAVED`
 

@@ -64,7 +64,7 @@ Giving a take back is safe. Undoing a put lowers a share, so it needs a grant, a
 If too few are left, the line takes those, and grows with later puts for as long as the notes last. Corrections end at 48 KiB of ledger, so that they never shut a stock.
 The first form took the units from another site when the holder was out of reach, which shifted shares in a merge of two islands of three. It now waits for that holder.
 
-Since 0.5.0 [corrections are sums](once-in-two-islands.md#corrections-are-sums), and a put is undone in full and at once. The host still takes what it is granted. The rest leaves the share below zero.
+Since 0.5.0 [corrections are sums](once-in-two-islands.md#corrections-are-sums), and what cannot be undone of a put is [a debt](../bugs/doubled-put-overspent-unseen.md).
 
 ## A put that two islands spend
 
@@ -75,6 +75,8 @@ A stock is empty, and sites a and b are split. An app sends `ATOLL.ONCE id ATOLL
 - Run 3: it does so at both. One take must fail.
 
 The nodes of a get the same bytes in runs 1 and 3, and those of b in runs 2 and 3. So no rule keeps both promises.
+
+Giving up the first would keep the second. Every put under an ID would go to a share of one fixed holder, and move on from there by a grant. That was not built. The Go client gives each put an ID, so a cut-off site could not use a bed that it had freed, and one dead keeper would stop that everywhere. That client never resends to another island.
 
 ## A replaced folder
 
@@ -99,7 +101,7 @@ Only the second was tried.
 | A settlement ends the old log, and a later tail is discarded | If the host's folder was an old copy too, that tail is the only copy of saved writes. |
 | The ledger ignores the late take | Its ID would still answer that it ran. The total would hide a bed that has two guests. |
 
-In that trial a variable that all simulated nodes shared stood for the settlement's message. The open test's total went from -8 to 0. But the same rule discarded a take that had been answered as saved (`TestOpenASavedTakeThatOldCopiesHadHiddenTakesAStockBelowZero`).
+In that trial a variable that all simulated nodes shared stood for the settlement's message. The open test's total went from -8 to 0. But the same rule discarded a take that had been answered as saved (`TestOpenASavedTakeThatSnapshotsHadHiddenTakesAStockBelowZero`).
 In both scripts every running node has a folder that a power cut before the take would have left, so the stock must open. The returning folder then has the same take in both, and only the replaced folder of the host said whether it was saved. A total below zero is better than a lost write.
 
 A delete could be a take of all that is left, which is safe. But a cut-off site can still put units and take them, holders' limits are totals that outlast the ledger, and no stamp outranks a stock's base. Each needs a generation for the stock. The refusal now says why, and how to empty one.
@@ -107,8 +109,8 @@ A delete could be a take of all that is left, which is safe. But a cut-off site 
 ## Left
 
 - A stock cannot be deleted. That needs every holder's agreement, and a way for a later value to outrank it. Its ledger has a line for each share and origin, and never shrinks.
-- A settlement waits for every known node, caches too. One absent node keeps a restarted holder's older shares shut.
-- An old copy of a folder looks like the folder after a crash. If the newer one had the only copy of an uncertain take, and is put back later, the total can go below zero (`TestOpenAFolderThatAnOldCopyHadReplacedTakesAStockBelowZero`). Saved takes exceed the stock only if every folder that had one was replaced so.
+- A settlement waits for every known node but [idle caches](../bugs/absent-cache-locked-shares.md). One absent keeper keeps a restarted holder's older shares shut.
+- A snapshot of a folder looks like the folder after a crash. If the newer one had the only copy of an uncertain take, and is put back later, the total can go below zero (`TestOpenAFolderThatASnapshotHadReplacedTakesAStockBelowZero`). Saved takes exceed the stock only if every folder that had one was replaced so.
 - Until the merge, both islands can take the units of a put that ran in both.
 - Shares are not evened out.
 - The drill and its checker use no stock.

@@ -66,18 +66,50 @@ func TestAStockCommandThatRunsInSeveralIslandsCountsOnce(t *testing.T) {
 	}
 }
 
-func TestAPutThatRanTwiceAndWasSpentTwiceShowsAsADebt(t *testing.T) {
+func TestAPutThatRanTwiceIsUndoneAsFarAsItsStockAllows(t *testing.T) {
 	withStock(t, func(b bench) {
 		b.doAndSettle(splitOffB)
 		b.runAtEach([]record.Op{putOp(5)}, "a-2", "b-2")
 		b.expectTake("a-1", 10, record.Applied)
 		b.expectTake("b-1", 8, record.Applied)
 		b.doAndSettle("{do: heal}")
-		b.awaitValues(string(stockKey), "-3")
+		b.expectShares("0")
 		b.save("c-1", putOp(10))
-		b.awaitValues(string(stockKey), "7")
-		b.expectTake("c-1", 8, record.NoStock)
-		b.expectTake("c-1", 7, record.Applied)
+		b.Run(3 * time.Second)
+		b.expectShares("7")
+	})
+}
+
+// overdraw has two islands take 18 units of 15.
+func (b bench) overdraw() {
+	b.doAndSettle(splitOffB)
+	b.runAtEach([]record.Op{putOp(5)}, "a-2", "b-2")
+	b.expectTake("a-1", 10, record.Applied)
+	b.expectTake("b-1", 8, record.Applied)
+	b.doAndSettle("{do: heal}")
+}
+
+func TestAnOverdraftIsAConflictAndTheNextPutPaysIt(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.overdraw()
+		b.awaitValues(string(stockKey), "0", "-3")
+		if r := b.insist("c-1", putOp(10)); r.Number != 7 {
+			b.t.Errorf("a put of 10 gave %+v", r)
+		}
+	})
+}
+
+func TestADebtThatTwoIslandsPayIsPaidOnce(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.overdraw()
+		b.doAndSettle(splitOffB)
+		for _, node := range []string{"a-1", "b-1"} {
+			b.answerTo(b.send(node, record.Once(nil, []byte("next"), []record.Op{putOp(2)})...))
+			b.save(node, putOp(10))
+		}
+		b.doAndSettle("{do: heal}")
+		b.awaitValues(string(stockKey), "19", "-3")
+		b.expectTake("c-1", 19, record.Applied)
 	})
 }
 

@@ -328,25 +328,43 @@ func addConflicts(ctx context.Context, c *client.Client, batch []backup.Record) 
 // mostAttempts bounds the repeats of a command whose outcome is uncertain.
 const mostAttempts = 5
 
-// sumOf sends commands that are harmless to repeat, and adds up their replies: how
-// many of its records each wrote. Those that a repeat left alone are unsure.
-func sumOf(ctx context.Context, c *client.Client, commands [][]any, records int64) (sum, unsure int64, err error) {
-	for attempt := 1; len(commands) > 0; attempt++ {
+// A repeated is the last reply to a command.
+type repeated struct {
+	client.Reply
+	doubted bool // an earlier attempt may have done its work
+}
+
+// insist sends commands that are harmless to repeat. They get no IDs, of which an island has too few for a large file.
+func insist(ctx context.Context, c *client.Client, commands ...[]any) []repeated {
+	replies, places := make([]repeated, len(commands)), make([]int, len(commands))
+	for i := range places {
+		places[i] = i
+	}
+	for attempt := 1; len(commands) > 0 && attempt <= mostAttempts; attempt++ {
 		var again [][]any
 		for i, reply := range c.DoMany(ctx, commands...) {
-			n, _ := reply.Value.(int64)
-			if sum += n; errors.Is(reply.Err, client.ErrUncertain) && attempt < mostAttempts {
+			if replies[places[i]] = (repeated{reply, attempt > 1}); errors.Is(reply.Err, client.ErrUncertain) {
 				if commands[i][0] == fillStock && attempt == 1 { // two islands must not both give out its units
 					commands[i] = append(commands[i], "AGAIN")
 				}
+				places[len(again)] = places[i]
 				again = append(again, commands[i])
-			} else if reply.Err != nil {
-				return sum, unsure, reply.Err
-			} else if attempt > 1 {
-				unsure += records - n
 			}
 		}
 		commands = again
+	}
+	return replies
+}
+
+// sumOf adds up their replies: how many of its records each wrote. Those that a repeat left alone are unsure.
+func sumOf(ctx context.Context, c *client.Client, commands [][]any, records int64) (sum, unsure int64, err error) {
+	for _, reply := range insist(ctx, c, commands...) {
+		n, _ := reply.Value.(int64)
+		if sum += n; reply.Err != nil {
+			return sum, unsure, reply.Err
+		} else if reply.doubted {
+			unsure += records - n
+		}
 	}
 	return sum, unsure, nil
 }

@@ -27,7 +27,7 @@ func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, ex
 		commands[i] = loadCommand(part, existing)
 	}
 	loaded := Loaded{done: len(batch)}
-	for i, reply := range c.DoMany(ctx, commands...) {
+	for i, reply := range insist(ctx, c, commands...) {
 		if errors.Is(reply.Err, client.ErrWrongType) && existing != Keep {
 			reply.Value, reply.Err = retype(ctx, c, parts[i][0].Key, commands[i])
 		}
@@ -37,10 +37,13 @@ func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, ex
 		if reply.Err != nil && !errors.Is(reply.Err, client.ErrWrongType) {
 			return loaded, reply.Err
 		}
-		if n, _ := reply.Value.(int64); n > 0 {
+		if n, _ := reply.Value.(int64); n > 0 || reply.doubted && reply.Err == nil && existing != Keep {
 			loaded.changed = append(loaded.changed, parts[i][0])
 		} else {
 			loaded.spared = append(loaded.spared, parts[i][0])
+			if reply.doubted {
+				loaded.Unsure++
+			}
 		}
 	}
 	return loaded, nil
@@ -59,10 +62,10 @@ func loadCommand(members []backup.Record, existing Policy) []any {
 // loadInParts is for members whose present values are too large for one command to replace.
 func loadInParts(ctx context.Context, c *client.Client, members []backup.Record, existing Policy) (written int64, err error) {
 	err = inParts(members, func(part []backup.Record) error {
-		reply, err := c.Do(ctx, loadCommand(part, existing)...)
-		n, _ := reply.(int64)
+		reply := insist(ctx, c, loadCommand(part, existing))[0]
+		n, _ := reply.Value.(int64)
 		written += n
-		return err
+		return reply.Err
 	})
 	return written, err
 }
@@ -75,13 +78,13 @@ func retype(ctx context.Context, c *client.Client, key string, load []any) (repl
 		if err != nil {
 			return nil, err
 		}
-		if reply, err = c.Do(ctx, load...); !errors.Is(err, client.ErrWrongType) {
-			return reply, err
+		if plain := insist(ctx, c, load)[0]; !errors.Is(plain.Err, client.ErrWrongType) {
+			return plain.Value, plain.Err
 		}
 		reply, err = c.Do(ctx, append(slices.Clip(load), "IF="+present.Version)...)
 		if errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "syntax error") {
 			return nil, fmt.Errorf("%q has another type now, and this node cannot replace it in one write; upgrade it, or use a node that is upgraded", key)
-		} else if reply != nil || err != nil {
+		} else if reply != nil || err != nil && !errors.Is(err, client.ErrUncertain) {
 			return reply, err
 		}
 	}

@@ -149,6 +149,9 @@ func persistOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 
 // checkLevel refuses ops that some node might not be able to read.
 func (c *conn) checkLevel(ops []record.Op) (refusal string) {
+	if len(ops) > record.MaxOps {
+		return c.server.backend.Level().Refusal(level.WideOps)
+	}
 	for i := range ops {
 		if ops[i].Kind == record.Expire || ops[i].Timing != record.NoDeadline {
 			return c.server.backend.Level().Refusal(level.Expiry)

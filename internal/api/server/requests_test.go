@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ func decodes(c *conn, args [][]byte) (sends, ok bool) {
 	case cmd.kind == write:
 		if ops, refusal := cmd.ops(nil, args); refusal == "" && checkKeys(ops) == "" {
 			r := wire.NewReader(wire.AppendList(nil, ops, record.Op.Append))
-			return true, len(wire.ReadList(r, record.ReadOp)) <= record.MaxOps && len(ops) > 0 && r.Done() == nil
+			return true, len(wire.ReadList(r, record.ReadOp)) <= record.MaxWideOps && len(ops) > 0 && r.Done() == nil
 		}
 	case cmd.pick != nil:
 		if q, refusal := cmd.pick(c, args); refusal == "" {
@@ -63,7 +64,23 @@ func TestNoCommandMakesARequestThatCannotBeDecoded(t *testing.T) {
 	}
 }
 
-func TestAnIDCountsTowardsTheSizeOfARequest(t *testing.T) {
-	c := start(t, Config{}).dial()
-	c.script("ATOLL.ONCE id ATOLL.EXEC"+strings.Repeat(" 4 SMOVE a b m", 146)+" 2 INCR n 2 INCR n", "-ERR command too large...", "SET k v", "+OK")
+func TestOnlyAnUpgradedMeshGetsARequestOfOver1024Ops(t *testing.T) {
+	f := start(t, Config{})
+	f.upgraded.Store(false)
+	f.dial().script("ATOLL.ONCE id ATOLL.EXEC"+strings.Repeat(" 4 SMOVE a b m", 146)+" 2 INCR n 2 INCR n",
+		"-ERR a transaction of over 1,024 keys and members needs feature level 2...", "SET k v", "+OK")
+}
+
+func TestMembersDoNotCountAsATransactionsKeys(t *testing.T) {
+	for shape, want := range map[[2]int]string{{10, 1}: "", {12, 1}: errTransactionTooWide, {10, 120}: errTransactionTooWide} {
+		tx, refusal := new(transaction), ""
+		for i := 0; i < record.MaxOps && refusal == ""; i++ {
+			args := bytes.Fields(fmt.Appendf(nil, "HSET %0*d%s", shape[1], i, strings.Repeat(" f v", shape[0])))
+			cmd, _ := lookup(args)
+			refusal = tx.add(nil, cmd, args, maxTransactionBytes)
+		}
+		if refusal != want || checkKeys(tx.ops) != "" {
+			t.Errorf("with %d fields each, and keys of %d bytes: %q", shape[0], shape[1], refusal)
+		}
+	}
 }

@@ -51,7 +51,7 @@ var (
 			c.out.Array(3)
 			c.out.Value([]byte(share.Site), true)
 			c.out.Value([]byte(share.Node), true)
-			c.out.Int(share.Left())
+			c.out.Int(share.Balance())
 		}
 	}}
 )

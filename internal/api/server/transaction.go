@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"atoll/internal/data/collection"
+	"atoll/internal/data/level"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
@@ -20,8 +21,10 @@ import (
 type transaction struct {
 	watched  map[string]string // each key's version
 	commands []queued
-	ops      []record.Op // of the commands
-	size     int         // bytes of arguments and versions
+	ops      []record.Op     // of the commands
+	keyBytes int             // of the ops
+	keys     map[uint64]bool // see countKeys
+	size     int             // bytes of arguments and versions
 
 	writes, adds, asks bool
 	open               bool // MULTI has come
@@ -41,17 +44,21 @@ type queued struct {
 
 const (
 	maxTransactionBytes = record.MaxRequestBytes * 3 / 4
+	// maxRowKeyBytes leaves a request room in a message, since each member repeats its key.
+	maxRowKeyBytes      = 1 << 20
 	errNotInTransaction = "ERR Command not allowed inside a transaction"
 )
 
 var errTransactionTooLarge = fmt.Sprintf("ERR transaction too large: the limit is %d commands, %[1]d keys and %d bytes", record.MaxOps, maxTransactionBytes)
+
+var errTransactionTooWide = fmt.Sprintf("ERR transaction too large: the limit is %d keys and members together, and %d bytes with each member's key", record.MaxWideOps, maxRowKeyBytes)
 
 // weight is about the memory that tx takes. It may be nil.
 func (tx *transaction) weight() int {
 	if tx == nil {
 		return 0
 	}
-	return tx.size + opWeight*max(len(tx.ops), len(tx.commands))
+	return max(tx.size, tx.keyBytes) + opWeight*max(len(tx.ops), len(tx.commands))
 }
 
 // add copies a command to the end of tx, unless that would take it past room bytes. c may be nil.
@@ -78,17 +85,39 @@ func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refu
 			ops = append(ops, record.Op{Kind: record.Read, Key: key, WantOld: !cmd.counts})
 		}
 	}
-	switch q.end = q.first + len(ops); {
+	q.end = q.first + len(ops)
+	keyBytes := tx.keyBytes
+	for i := range ops {
+		keyBytes += len(ops[i].Key)
+	}
+	switch wide := len(tx.watched)+q.end > record.MaxOps; {
 	case slices.ContainsFunc(ops, func(op record.Op) bool { return !op.Kind.Plain() }):
 		return errNotInTransaction
-	case size > room || len(tx.watched)+q.end > record.MaxOps || len(tx.commands) == record.MaxOps:
+	case size > room || wide && len(tx.watched)+tx.countKeys(ops) > record.MaxOps || len(tx.commands) == record.MaxOps:
 		return errTransactionTooLarge
+	case len(tx.watched)+q.end > record.MaxWideOps || wide && keyBytes > maxRowKeyBytes:
+		return errTransactionTooWide
+	case wide && c != nil && c.server.backend.Level().Mesh < level.WideOps.Level:
+		return c.server.backend.Level().Refusal(level.WideOps)
 	case refusal == "":
-		tx.commands, tx.ops, tx.size = append(tx.commands, q), append(tx.ops, ops...), size
+		tx.commands, tx.ops, tx.size, tx.keyBytes = append(tx.commands, q), append(tx.ops, ops...), size, keyBytes
 		tx.asks = tx.asks || cmd.asks != nil
 		tx.writes, tx.adds = tx.writes || cmd.kind == write && len(ops) > 0, tx.adds || cmd.adds && len(ops) > 0
 	}
 	return refusal
+}
+
+// countKeys counts those that tx and some more ops name.
+func (tx *transaction) countKeys(more []record.Op) int {
+	if tx.keys == nil {
+		tx.keys, more = map[uint64]bool{}, slices.Concat(tx.ops, more)
+	}
+	for i := range more {
+		if !record.IsRow(more[i].Key) {
+			tx.keys[hashKey(more[i].Key)] = true
+		}
+	}
+	return len(tx.keys)
 }
 
 // command gives the one command that runs tx, and its arguments: a read's keys, or all that a write's commands had.

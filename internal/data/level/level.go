@@ -33,6 +33,8 @@ var (
 	Windows     = Feature{"adding up counts that began after different deadlines", 2}
 	Scripts     = Feature{"a script", 1}
 	Foundings   = Feature{"a stock's founding", 2}
+	Bystanders  = Feature{"settling a stock without its caches", 2}
+	WideOps     = Feature{"a transaction of over 1,024 keys and members", 2}
 	RankedRuns  = Feature{"taking back all of an ID's second run", 2}
 	StrictFloor = Feature{"a strict floor", 2}
 	Traces      = Feature{"word of the rows and IDs that a site has saved over a thin link", 2}

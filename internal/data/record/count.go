@@ -26,8 +26,9 @@ func (a *base) digest() uint32 { return uint32(digestOfDot(a.dot).With(uint64(a.
 // Counting gathers the Counts of a command as it runs.
 type Counting struct {
 	counts []Count
-	seqs   []uint64 // of each one's last increment
-	since  int64    // see Note
+	seqs   []uint64       // of each one's last increment
+	later  map[string]int // the places of all but the first few
+	since  int64          // see Note
 }
 
 // Add takes an increment, the state that it has left, and the seq of its entry.
@@ -35,15 +36,27 @@ func (c *Counting) Add(op *Op, after State, seq uint64) {
 	w := after.winner()
 	count := Count{Key: op.Key, amount: op.amount(), base: w.base.digest(), floor: w.floorFor(0)}
 	count.nth, c.since = w.tally(w.Dot.Origin, count.floor).count, max(c.since, w.base.rank())
-	i := slices.IndexFunc(c.counts, func(earlier Count) bool { return bytes.Equal(earlier.Key, op.Key) })
-	if i < 0 {
-		c.counts, c.seqs = append(c.counts, count), append(c.seqs, seq)
-		return
-	}
+	i := c.of(op.Key)
 	if c.counts[i].base == count.base { // else the command has replaced the earlier ones
 		count.amount = count.amount.plus(c.counts[i].amount)
 	}
 	c.counts[i], c.seqs[i] = count, seq
+}
+
+// of finds a key's Count, or adds an empty one.
+func (c *Counting) of(key []byte) int {
+	const few = 16
+	i := slices.IndexFunc(c.counts[:min(len(c.counts), few)], func(earlier Count) bool { return bytes.Equal(earlier.Key, key) })
+	if later, met := c.later[string(key)]; met || i >= 0 {
+		return max(i, later)
+	}
+	if i = len(c.counts); i == few {
+		c.later = map[string]int{}
+	}
+	if c.counts, c.seqs = append(c.counts, Count{}), append(c.seqs, 0); i >= few {
+		c.later[string(key)] = i
+	}
+	return i
 }
 
 // Into completes the note at seq. Only a mesh at feature level 2 may have ranked ones.

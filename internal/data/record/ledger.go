@@ -34,7 +34,7 @@ type line struct {
 
 const maxLineBytes = 8 + 2*binary.MaxVarintLen64
 
-// Left is the units that the share has. Only a reclaim, a restore or the undoing of a put can take it below zero.
+// Left is the units that the share has. Only an operator's reclaim or restore can take it below zero.
 func (s Share) Left() (units int64) {
 	for _, l := range s.lines {
 		units += l.added - l.taken

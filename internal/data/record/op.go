@@ -13,14 +13,15 @@ import (
 const (
 	MaxKeyBytes     = 1024
 	MaxValueBytes   = 64 << 10
-	MaxOps          = 1024      // in one request
-	MaxRequestBytes = 256 << 10 // the sum of Op.Size over one request
+	MaxOps          = 1024        // in one request
+	MaxWideOps      = 12 * MaxOps // in a transaction at feature level 2, where each member takes one
+	MaxRequestBytes = 256 << 10   // the sum of Op.Size over one request
 )
 
 // Errors from CheckRequest.
 var (
 	ErrKeyTooLong   = fmt.Errorf("key is longer than %d bytes", MaxKeyBytes)
-	ErrTooManyOps   = fmt.Errorf("it names over %d keys and members, and an ID counts as one", MaxOps)
+	ErrTooManyOps   = fmt.Errorf("it names over %d keys and members, and an ID counts as one", MaxWideOps)
 	ErrValueTooLong = fmt.Errorf("value is longer than %d bytes", MaxValueBytes)
 )
 
@@ -165,7 +166,7 @@ func (op *Op) Check() error {
 
 // CheckRequest says why no node could decode a request with these ops, or gives nil.
 func CheckRequest(ops []Op) error {
-	if len(ops) > MaxOps {
+	if len(ops) > MaxWideOps {
 		return ErrTooManyOps
 	}
 	for i := range ops {

@@ -158,7 +158,7 @@ func (r *Recount) add(s Surplus, part tally, share uint32, several bool) {
 	}
 	back.count, back.sum, back.last.Seq = back.count+part.count, back.sum.plus(part.sum), max(back.last.Seq, s.dot().Seq)
 	had, d := s.value.tally(back.origin, back.floor), r.dueOn[id.valueID]
-	if had.count >= back.count {
+	if had.count >= back.count || s.value.awaitsUnits(back) {
 		return
 	} else if d == nil {
 		d = &debt{valueID: id.valueID, value: s.value}
@@ -166,7 +166,7 @@ func (r *Recount) add(s Surplus, part tally, share uint32, several bool) {
 	if d.several = d.several || several; slices.Contains(d.backs, back) {
 		return
 	}
-	size := len(s.value.base.value) + (len(d.backs)+1)*maxLineBytes
+	size := len(s.value.base.value) + (len(d.backs)+1)*2*maxLineBytes
 	if s.base == stockDigest && had.count == 0 && (size > maxCorrectedBytes || size > maxSinglyCorrectedBytes && !s.run.ranked) {
 		r.Full = true
 		return

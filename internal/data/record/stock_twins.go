@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -31,15 +30,12 @@ var stockDigest = new(stockBase(nil)).digest()
 
 // AddMoves is Add for an op that has changed a stock's ledger.
 func (c *Counting) AddMoves(key []byte, before, after Ledger, seq uint64) {
-	i := slices.IndexFunc(c.counts, func(earlier Count) bool { return bytes.Equal(earlier.Key, key) })
-	if i < 0 {
-		i, c.counts, c.seqs = len(c.counts), append(c.counts, Count{}), append(c.seqs, 0)
-	}
+	i := c.of(key)
 	moves := c.counts[i].moves
 	for _, share := range after {
-		m := move{share.digest(), share.Left()}
+		m := move{share.digest(), share.Balance()}
 		if was := before.share(m.share); was != nil {
-			m.units -= was.Left()
+			m.units -= was.Balance()
 		}
 		if j := slices.IndexFunc(moves, func(earlier move) bool { return earlier.share == m.share }); j >= 0 {
 			moves[j].units += m.units
@@ -88,13 +84,20 @@ func (s State) Corrections(op *Op) (due []Correction) {
 	return due
 }
 
-// Corrected is WithLedger for a ledger that has yet to get some corrections.
+// Corrected is WithLedger for a ledger that has yet to get some corrections. Each may be a part of what is due.
+// If by is an Uncount, the rest becomes a debt.
 func (s State) Corrected(g Ledger, made []Correction, by *Op, w Write) (next State, hidden []Sibling, r Result) {
 	var named []tally
 	for _, c := range made {
 		g.Move(c.Holder, c.Origin, c.Units)
 		l := g.line(c.Holder, c.Origin)
 		named = append(named, tally{origin: c.Origin, count: uint64(l.added + l.taken), sum: wide{low: l.added - l.taken}})
+	}
+	if by.Kind == Uncount {
+		named = append(named, g.owe(s.lacked(by, s.winner()))...)
+	}
+	if len(named) == 0 {
+		return s, nil, Result{Status: Skipped}
 	}
 	return s.withLedger(g, named, by, w)
 }

@@ -114,7 +114,7 @@ func readBundle(r *wire.Reader) (bundle, error) {
 	}
 	for r = wire.NewReader(u.body); r.Len() > 0; {
 		count := r.Count()
-		if count == 0 || count > record.MaxOps {
+		if count == 0 || count > record.MaxWideOps {
 			r.Fail()
 		}
 		for i := 0; i < count && r.Err() == nil; i++ {

@@ -226,6 +226,9 @@ func (s *sequencer) runAll(steps []step) bool {
 	s.sawPart = nil
 	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
+	if len(steps) > record.MaxOps && !s.payFor(0, workSteps, len(steps)-record.MaxOps) {
+		return false
+	}
 	for len(s.results) < len(steps) {
 		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
 			if !s.guard(st, rest[:min(uint64(st.op.Delta), uint64(len(rest)))]) {

@@ -83,6 +83,10 @@ func (s *sequencer) runOnStock(st *step) record.Result {
 	write := state.WithLedger
 	if _, exists := state.Value(nil); !exists && s.Level >= level.Foundings.Level {
 		write = state.Founded
+	} else if paid := s.Stocks.Repay(&st.op, state, &ledger); len(paid) > 0 {
+		write = func(g record.Ledger, by *record.Op, w record.Write) (record.State, []record.Sibling, record.Result) {
+			return state.Corrected(g, paid, by, w)
+		}
 	} else if state.UnitsInDoubt() > 0 && s.Stocks.InDoubt(state) == 0 {
 		write = state.Confirmed
 	}
@@ -100,12 +104,9 @@ func (s *sequencer) countsOnceAnyway(op *record.Op) bool {
 
 func (s *sequencer) uncountStock(st *step, state record.State) record.Result {
 	ledger, made := s.Stocks.Uncount(&st.op, state, st.want)
-	if len(made) == 0 {
-		s.add(st.op.Key, state, nil)
-		return record.Result{Status: record.Skipped}
-	}
-	next, hidden, result := state.Corrected(ledger, made, &st.op, s.write(st.writer))
-	s.add(st.op.Key, next, s.unaged(state, hidden))
+	w := s.write(st.writer)
+	next, hidden, result := state.Corrected(ledger, made, &st.op, w)
+	s.add(st.op.Key, next, append(s.unaged(state, hidden), state.Overdraft(next, w)...))
 	return result
 }
 

@@ -199,10 +199,13 @@ func (r *Roll) Cleared(records frontier.Frontier) bool {
 // NextRound is the number of the first round that has yet to go out.
 func (r *Roll) NextRound() uint64 { return r.heard + 1 }
 
-// AllAnswered reports whether every known node has answered a round or a later one, with nothing that the host lacked.
-func (r *Roll) AllAnswered(round uint64) bool {
+// AllAnswered reports whether every known node but some sorted ones has answered a round or a later one, with nothing that the host lacked.
+func (r *Roll) AllAnswered(round uint64, excused []string) bool {
 	known, _, _ := r.node.Census()
-	return !slices.ContainsFunc(known, func(id string) bool { return r.clearedIn[id] < round })
+	return !slices.ContainsFunc(known, func(id string) bool {
+		_, isExcused := slices.BinarySearch(excused, id)
+		return r.clearedIn[id] < round && !isExcused
+	})
 }
 
 // Call implements order.Roll, as do the methods below.

@@ -76,26 +76,29 @@ func (h *Host) Done(w *Want) {
 func (h *Host) review(now time.Duration, a *account) (woke bool) {
 	ledger := record.Join(a.state, h.island.State([]byte(a.key))).Ledger()
 	a.wants = slices.DeleteFunc(a.wants, func(w *Want) bool { return w.done })
-	for _, w := range a.wants {
-		for _, op := range w.supplies {
-			h.supply(&ledger, &op, w.site)
-		}
+	for _, share := range ledger {
+		h.claim(now, share)
 	}
-	ledger.Pledge()
-	free, granted, planned := make([]int64, len(ledger)), make([]int64, len(ledger)), make([]int64, len(ledger))
-	for i, share := range ledger {
-		free[i], granted[i] = h.usable(share, a.deals[share.Holder]), h.granted(share, a.deals[share.Holder])
-	}
+	var free, granted []int64 // for each share, as the wants so far leave it
+	planned := map[record.Holder]int64{}
 	covered := true   // and so are all before it
 	var holding *Want // the first that has parts. A repeat leaves its own unused, so only its end shows that later ones get none
 	for _, w := range a.wants {
+		if free == nil || len(w.supplies) > 0 { // no earlier take can have those units
+			for _, op := range w.supplies {
+				h.supply(&ledger, &op, w.site)
+			}
+			free, granted = h.left(a, ledger, planned)
+		}
 		if w.settleFor(free); !w.fits(ledger, free) {
 			w.parts = w.divide(ledger, free)
 		}
 		for i, share := range ledger {
 			part := w.parts[share.Holder]
-			free[i], planned[i] = free[i]-part, planned[i]+part
-			covered = covered && planned[i] <= granted[i]
+			if free[i], granted[i] = free[i]-part, granted[i]-part; part > 0 {
+				planned[share.Holder] += part
+			}
+			covered = covered && granted[i] >= 0
 		}
 		if holding == nil && len(w.parts) > 0 {
 			holding = w
@@ -106,13 +109,24 @@ func (h *Host) review(now time.Duration, a *account) (woke bool) {
 		}
 	}
 	open := len(a.wants) > 0
-	for i, share := range ledger {
-		open = h.ask(now, a, share, planned[i]) || open
+	for _, share := range ledger {
+		open = h.ask(now, a, share, planned[share.Holder]) || open
 	}
 	if !open && !a.changed {
 		delete(h.accounts, a.key)
 	}
 	return woke
+}
+
+// left gives what is usable of each share, and what is granted, beyond the planned units.
+func (h *Host) left(a *account, ledger record.Ledger, planned map[record.Holder]int64) (free, granted []int64) {
+	ledger.Pledge()
+	free, granted = make([]int64, len(ledger)), make([]int64, len(ledger))
+	for i, share := range ledger {
+		d, taken := a.deals[share.Holder], planned[share.Holder]
+		free[i], granted[i] = h.usable(share, d)-taken, h.granted(share, d)-taken
+	}
+	return free, granted
 }
 
 // settleFor lowers the units of a want that can do with less.
@@ -197,7 +211,9 @@ func (h *Host) usable(share record.Share, d *deal) int64 {
 	units := share.Free()
 	switch {
 	case h.island.View().Member(share.Node) == nil:
-		return 0
+		if _, soon := h.inherits(share); !soon {
+			return 0
+		}
 	case !h.answered(share, d):
 	case !d.grant.sure || !h.island.Held().Covers(d.grant.needs):
 		return 0
@@ -211,10 +227,12 @@ func (h *Host) usable(share record.Share, d *deal) int64 {
 
 // granted is what the host may take from a share now.
 func (h *Host) granted(share record.Share, d *deal) int64 {
-	if !h.answered(share, d) {
-		return 0
+	if h.answered(share, d) {
+		return max(min(h.usable(share, d), d.grant.units-share.Taken(h.origin)), 0)
+	} else if now, _ := h.inherits(share); now {
+		return max(share.Free(), 0)
 	}
-	return max(min(h.usable(share, d), d.grant.units-share.Taken(h.origin)), 0)
+	return 0
 }
 
 // awaitsSettlement reports whether a holder keeps units back that it is about to let go.
@@ -222,5 +240,5 @@ func (h *Host) awaitsSettlement(a *account, ledger record.Ledger) bool {
 	return slices.ContainsFunc(ledger, func(share record.Share) bool {
 		d := a.deals[share.Holder]
 		return h.answered(share, d) && h.usable(share, d) < share.Free()
-	}) && h.island.Complete()
+	}) && (len(h.settling) > 0 || h.island.Complete())
 }

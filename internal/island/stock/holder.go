@@ -20,6 +20,9 @@ type Holder struct {
 	// HasStock reports whether the node's copy has any. A mesh with none sends nothing.
 	HasStock func() bool
 
+	bystanders
+	hasStock bool // or has been asked for one
+
 	limits map[shareID][]noted // one for each epoch
 	epochs map[epoch.Tag]int   // how many of those each has
 	heard  uint64
@@ -41,6 +44,9 @@ func (h *Holder) OnAsk(now time.Duration, r *wire.Reader) error {
 	a := readAsk(r)
 	if r.Done() != nil || a.share.Node != h.Node {
 		return r.Err()
+	}
+	if h.hasStock = true; !h.mayAnswer(a.epoch) {
+		return nil
 	}
 	if h.heard++; h.limits == nil {
 		h.limits, h.epochs = map[shareID][]noted{}, map[epoch.Tag]int{}
@@ -67,14 +73,26 @@ func (h *Holder) OnAsk(now time.Duration, r *wire.Reader) error {
 	return nil
 }
 
-// Settle asks the host of the followed epoch for a settlement, if one is needed. It is no use while a node is absent.
-func (h *Holder) Settle(now time.Duration, followed epoch.Tag) {
-	otherEpochs := len(h.epochs) - min(h.epochs[followed], 1)
-	if now < h.settleAt || h.settled && otherEpochs == 0 {
+// Settle asks the host of the followed epoch for a settlement, if one is needed. It is no use while a node is absent that is no bystander.
+func (h *Holder) Settle(now time.Duration, absent int) {
+	if now < h.settleAt {
 		return
 	}
-	if h.settleAt = now + settleEvery; h.heard > 0 || h.HasStock() {
-		h.SendUp(now, settlement{epoch: followed, node: h.Node, boot: h.Boot, heard: h.heard}.encode(wire.KindSettle))
+	followed := h.followed.Epoch.Tag()
+	otherEpochs := len(h.epochs) - min(h.epochs[followed], 1)
+	if h.settled && otherEpochs == 0 && len(h.candidates) == 0 {
+		return
+	}
+	h.settleAt, h.hasStock = now+settleEvery, h.hasStock || h.HasStock()
+	if !h.hasStock {
+		return
+	}
+	s := settlement{epoch: followed, node: h.Node, boot: h.Boot, heard: h.heard}
+	if absent > 0 {
+		s.excused = h.excused()
+	}
+	if len(s.excused) >= absent {
+		h.SendUp(now, s.encode(wire.KindSettle))
 	}
 }
 
@@ -93,6 +111,7 @@ func (h *Holder) Adopt(has func(frontier.Frontier) bool) {
 		return
 	}
 	h.offered, h.settled, h.needs = nil, true, s.records
+	h.admit(s.heard)
 	clear(h.epochs)
 	for id, all := range h.limits {
 		all = slices.DeleteFunc(all, func(n noted) bool { return n.epoch != s.epoch && n.heard <= s.heard })

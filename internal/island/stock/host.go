@@ -27,6 +27,10 @@ type Island interface {
 	View() *view.View
 	// Complete reports that no node is absent, and that each replaced or forgotten folder is written off. One may have the only copy of a take.
 	Complete() bool
+	// Accounted is Complete if some sorted nodes may be absent.
+	Accounted(excused []string) bool
+	// Retired reports that a node stopped with nothing of its own, was forgotten, and is written off.
+	Retired(node string) bool
 	Held() frontier.Frontier
 	// Ordered is all that the host has put in its origin's log, saved or not.
 	Ordered() frontier.Frontier
@@ -39,8 +43,8 @@ type Island interface {
 	// CallRoll has another round of the roll call go out, and NextRound is the number that it will have.
 	CallRoll()
 	NextRound() uint64
-	// AllAnswered reports whether each known node has answered that round or a later one, with nothing that the host lacks.
-	AllAnswered(round uint64) bool
+	// AllAnswered reports whether each known node but the excused has answered that round or a later one, with nothing that the host lacks.
+	AllAnswered(round uint64, excused []string) bool
 }
 
 // A Host runs the ops on stocks for one epoch.
@@ -56,6 +60,7 @@ type Host struct {
 
 	settling []settling
 	callAt   time.Duration
+	estates  map[string]estate
 
 	sites   map[record.Writer]string
 	sitesOf *view.View
@@ -68,7 +73,7 @@ type settling struct {
 
 // NewHost starts with no grants.
 func NewHost(island Island, o *epoch.Opening) *Host {
-	return &Host{island: island, epoch: o.Epoch.Tag(), origin: o.Start.Origin, accounts: map[string]*account{}}
+	return &Host{island: island, epoch: o.Epoch.Tag(), origin: o.Start.Origin, accounts: map[string]*account{}, estates: map[string]estate{}}
 }
 
 // Busy reports whether any take may be waiting. h may be nil.
@@ -135,19 +140,23 @@ func (h *Host) OnSettle(r *wire.Reader) error {
 }
 
 func (h *Host) settle(now time.Duration) {
-	if len(h.settling) > 0 && !h.island.Complete() {
-		h.settling = nil // their holders ask again
-	}
-	for len(h.settling) > 0 {
+	for ; len(h.settling) > 0; h.settling = h.settling[1:] {
 		s, held := h.settling[0], h.island.Held()
-		if !held.Covers(s.records) || !h.island.AllAnswered(s.round) {
-			if now >= h.callAt {
-				h.callAt = now + callEvery
-				h.island.CallRoll()
-			}
+		if !h.island.Accounted(s.excused) { // its holder asks again
+			continue
+		}
+		if !held.Covers(s.records) || !h.island.AllAnswered(s.round, s.excused) {
+			h.callRoll(now)
 			return
 		}
-		h.settling, s.records = h.settling[1:], held
+		s.records, s.excused = held, nil
 		h.island.Send(s.node, s.encode(wire.KindSettled))
+	}
+}
+
+func (h *Host) callRoll(now time.Duration) {
+	if now >= h.callAt {
+		h.callAt = now + callEvery
+		h.island.CallRoll()
 	}
 }

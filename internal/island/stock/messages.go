@@ -74,15 +74,24 @@ type settlement struct {
 	epoch epoch.Tag
 	node  string
 	boot  uint64
-	heard uint64 // how many asks the holder had had
+	heard uint64 // how many asks, and changes of its caches, the holder had had
 	// records has every take under those asks, but for this epoch's, and every take that an earlier boot granted.
 	records frontier.Frontier
+	excused []string // the absent bystanders, sorted. They are left out if there are none, as before feature level 2
 }
 
 func (s settlement) encode(kind byte) []byte {
-	return s.records.Append(wire.AppendUint(wire.AppendFixed(wire.AppendBytes(s.epoch.Message(kind), s.node), s.boot), s.heard))
+	b := s.records.Append(wire.AppendUint(wire.AppendFixed(wire.AppendBytes(s.epoch.Message(kind), s.node), s.boot), s.heard))
+	for _, id := range s.excused {
+		b = wire.AppendBytes(b, id)
+	}
+	return b
 }
 
 func readSettlement(r *wire.Reader) settlement {
-	return settlement{epoch.ReadTag(r), r.Text(), r.Fixed(), r.Uint(), frontier.Read(r)}
+	s := settlement{epoch.ReadTag(r), r.Text(), r.Fixed(), r.Uint(), frontier.Read(r), nil}
+	for r.Len() > 0 {
+		s.excused = append(s.excused, r.Text())
+	}
+	return s
 }

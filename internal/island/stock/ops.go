@@ -24,10 +24,11 @@ func (h *Host) Run(op *record.Op, from record.Writer, state record.State, w *Wan
 		r.Status = record.Skipped
 	case op.Kind == record.Supply:
 		r = h.supply(&ledger, op, h.siteOf(from))
-	case op.Kind == record.Take && op.Delta <= ledger.Total() && op.Delta > ledger.Total()-h.InDoubt(state):
+	case op.Kind == record.Take && op.Delta <= ledger.Total() && op.Delta > ledger.Balance()-h.InDoubt(state):
 		r.Status = record.NoShare
 	case op.Kind == record.Take:
 		r.Status = h.take(&ledger, w)
+		h.rehouse(&ledger, h.siteOf(from))
 	case op.Kind == record.Reclaim:
 		r = h.reclaim(&ledger, string(op.Value), h.siteOf(from))
 	default:

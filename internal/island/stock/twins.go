@@ -1,47 +1,79 @@
 package stock
 
-import "atoll/internal/data/record"
+import (
+	"slices"
 
-// A take that ran twice is given back with no grant. A put is undone in full too, and at once, even if that leaves its
-// share below zero. First the host takes what it is granted of the units, so that no other island can, and so that other
-// shares make up for those that are gone. Any debt that remains is kept back by record.Ledger.Pledge.
+	"atoll/internal/data/record"
+)
 
-// cover is what the host should take for a correction. It leaves out the units that are still in a share whose holder is out of reach.
-func (h *Host) cover(c record.Correction) int64 {
-	if h.island.View().Member(c.Node) == nil {
-		return max(-c.Units-max(c.Left(), 0), 0)
-	}
-	return max(-c.Units, 0)
+// A take that ran twice is given back with no grant. Undoing a put is a take like any other, and the
+// units may be gone. It then takes what it can get. The rest is a debt, which later puts pay first.
+
+// due leaves out the units that are still in a share, if its holder is out of reach.
+func (h *Host) due(op *record.Op, state record.State) []record.Correction {
+	return slices.DeleteFunc(state.Corrections(op), func(c record.Correction) bool {
+		return c.Units < 0 && c.Left() > 0 && h.island.View().Member(c.Node) == nil
+	})
 }
 
-// toUndo is the units that an Uncount should take, and the shares that got them.
+// toUndo is the units that an Uncount should take now, and the shares that got them.
 func (h *Host) toUndo(op *record.Op, state record.State) (units int64, parts map[record.Holder]int64) {
 	parts = map[record.Holder]int64{}
-	for _, c := range state.Corrections(op) {
-		if cover := h.cover(c); cover > 0 {
-			units += cover
-			parts[c.Holder] += cover
+	for _, c := range h.due(op, state) {
+		if c.Units < 0 {
+			units -= c.Units
+			parts[c.Holder] -= c.Units
 		}
 	}
-	return units, parts
+	return max(min(units, state.Ledger().Total()), 0), parts
 }
 
-// Uncount gives the corrections that are due, and the ledger to make them in. There the host has moved the units
+// Uncount gives the corrections that can be made, and the ledger to make them in. There the host has moved the units
 // that they take into their shares. So it is no harm if another host makes the same corrections out of other shares.
-func (h *Host) Uncount(op *record.Op, state record.State, w *Want) (ledger record.Ledger, due []record.Correction) {
-	ledger, due = state.Ledger(), state.Corrections(op)
-	if w == nil {
-		return ledger, due
+func (h *Host) Uncount(op *record.Op, state record.State, w *Want) (ledger record.Ledger, made []record.Correction) {
+	if ledger = state.Ledger(); w == nil {
+		return ledger, nil
 	}
 	units, _ := h.toUndo(op, state)
 	w.units = min(w.units, units) // less may be due than when it began to wait
 	h.take(&ledger, w)
-	taken := w.units
+	return ledger, h.pay(&ledger, h.due(op, state), w.units)
+}
+
+// pay shares out units that the host has taken, and gives the corrections as far as those reach.
+func (h *Host) pay(ledger *record.Ledger, due []record.Correction, units int64) (made []record.Correction) {
 	for _, c := range due {
-		if cover := min(h.cover(c), taken); cover > 0 {
-			ledger.Move(c.Holder, h.origin, cover)
-			taken -= cover
+		if c.Units < 0 {
+			if c.Units = max(c.Units, -units); c.Units == 0 {
+				continue
+			}
+			units += c.Units
+			ledger.Move(c.Holder, h.origin, -c.Units)
+		}
+		made = append(made, c)
+	}
+	return made
+}
+
+// Repay is Uncount for the debts of a stock, if op has just added to its ledger. No other island has heard of those units, so it needs no grant.
+func (h *Host) Repay(op *record.Op, before record.State, ledger *record.Ledger) []record.Correction {
+	if op.Kind != record.Supply {
+		return nil
+	}
+	debt := ledger.Total() - ledger.Balance()
+	if debt == 0 {
+		return nil
+	}
+	had := map[record.Holder]int64{}
+	for _, share := range before.Ledger() {
+		had[share.Holder] = share.Left()
+	}
+	var units int64
+	for _, share := range *ledger {
+		if part := min(share.Left()-had[share.Holder], debt-units); part > 0 {
+			ledger.Move(share.Holder, h.origin, -part)
+			units += part
 		}
 	}
-	return ledger, due
+	return h.pay(ledger, ledger.Debts(), units)
 }

@@ -52,11 +52,24 @@ func (m *Mesh) Forget(id string, lost bool) (bool, error) {
 	case m.view.copies() < 2:
 		return false, ErrFewCopies
 	}
-	if !n.member {
-		m.noteTenure(n, n.tenure|1)
+	if !n.member && !n.forgotten() {
+		tenure := n.tenure | 1
+		if handedOver := !slices.ContainsFunc(doubtful, func(f folder) bool { return f.state() != HandedOver }); handedOver != (tenure%4 == retired) {
+			tenure += 2
+		}
+		m.noteTenure(n, tenure)
 	}
 	m.spreadEntries(nil, []*node{n})
 	return true, nil
+}
+
+// retired is the tenure, modulo 4, of a node that was forgotten after it had stopped and handed over.
+const retired = 3
+
+// Retired reports whether a node was, and is written off.
+func (m *Mesh) Retired(id string) bool {
+	n := m.find([]byte(id))
+	return n != nil && n.forgotten() && n.tenure%4 == retired && len(m.doubtful(n)) == 0
 }
 
 // copies counts the members that have caught up with a whole copy, and mean to keep it.

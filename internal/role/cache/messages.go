@@ -122,11 +122,11 @@ func readJob(r *wire.Reader, j *job, now time.Duration) {
 			does := r.Byte()
 			j.part.Take, j.part.Release = does == takesSnapshot, does == releasesSnapshot
 		}
-		for range min(r.Count(), record.MaxOps+1) {
+		for range min(r.Count(), record.MaxWideOps+1) {
 			j.addKey(r.Bytes())
 		}
 	}
-	if len(j.keys) > record.MaxOps || j.carried != nil && len(j.carried) != len(j.ops) {
+	if len(j.keys) > record.MaxWideOps || j.carried != nil && len(j.carried) != len(j.ops) {
 		r.Fail()
 	}
 }

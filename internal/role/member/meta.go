@@ -53,6 +53,9 @@ type meta struct {
 	returns   []byte            // see encodeReturns
 	lost      frontier.Frontier // see fresh.Barrier.Lost
 
+	bystanders []string          // see stock.Holder
+	handedOn   frontier.Frontier // see present.Position
+
 	ran        time.Duration // in all its runs
 	milestones []milestone
 	upgrade    record.Upgrade // until the horizon has it
@@ -71,12 +74,16 @@ func (m meta) encode() []byte {
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
 	b = cmp.Or(m.users, new(users.Table)).Append(wire.AppendBytes(b, []byte(m.level)))
-	clocks := m.lead.lostTo != 0 || len(m.settings) > 0
+	stocks := len(m.bystanders)+len(m.handedOn) > 0
+	clocks := m.lead.lostTo != 0 || len(m.settings) > 0 || stocks
 	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 || clocks {
 		b = m.upgrade.Append(b)
 	}
 	if clocks {
 		b = wire.AppendList(m.lead.append(b), m.settings, fresh.Reading.Append)
+	}
+	if stocks {
+		b = wire.AppendList(m.handedOn.Append(b), m.bystanders, func(id string, b []byte) []byte { return wire.AppendBytes(b, id) })
 	}
 	return b
 }
@@ -135,6 +142,9 @@ func parseMeta(data []byte) (meta, error) {
 	if version > 7 && r.Len() > 0 {
 		m.settings = wire.ReadList(r, fresh.ReadReading)
 	}
+	if version > 7 && r.Len() > 0 {
+		m.handedOn, m.bystanders = frontier.Read(r), wire.ReadList(r, (*wire.Reader).Text)
+	}
 	if err := r.Done(); err != nil {
 		return meta{}, fmt.Errorf("the node's saved state: %w", err)
 	}
@@ -147,7 +157,7 @@ func (n *Node) metaOfCopy(data []byte) []byte {
 	if err != nil || len(m.peers) == 0 || data[0] != metaVersion {
 		return data
 	}
-	m.peers = view.PeersOfCopy(m.peers, n.cfg.ID, n.rand.Uint64())
+	m.peers, m.bystanders = view.PeersOfCopy(m.peers, n.cfg.ID, n.rand.Uint64()), nil
 	return m.encode()
 }
 
@@ -221,6 +231,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
 	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
 	changed = changed || n.levels.presses() || n.hasNewLender()
+	m.bystanders, changed = n.holder.Bystanders, changed || n.holder.InUse() && n.holder.AwaitsDisk() && !slices.Equal(n.holder.Bystanders, n.meta.bystanders)
 	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
 	if !changed && now < n.metaCheckAt {
 		return
@@ -240,6 +251,10 @@ func (n *Node) saveMeta(now time.Duration) {
 	}
 	m.debt = debt.Minus(n.replica.Held()).Minus(n.barrier.Void())
 	m.bequest, m.returns, m.lead = n.bequest(now), n.encodeReturns(), n.expiry.droppedClock.save()
+	if n.view.Absent == 0 && n.elector.Open() && now-n.followedAt >= steadyEpoch {
+		m.handedOn = nil
+	}
+	changed = changed || n.holder.InUse() && !slices.Equal(m.bystanders, n.meta.bystanders)
 	m.settings = n.expiry.droppedClock.settings
 	changed = changed || (m.Joined || ahead) && !slices.Equal(m.debt, n.meta.debt) ||
 		!slices.Equal(m.bequest.Records, n.meta.bequest.Records) || !slices.Equal(m.returns, n.meta.returns)

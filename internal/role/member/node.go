@@ -246,6 +246,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
 	n.holder = stock.Holder{Node: n.cfg.ID, Boot: n.boot, SendUp: n.sendUp, HasStock: func() bool { return n.replica.Store().HasStock() }}
+	n.holder.Bystanders = n.meta.bystanders
 	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}
 	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role, StartedAt: now}, inFeed: n.whole() || n.cfg.Role == cache.RoleKeeper}
 }

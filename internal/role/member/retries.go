@@ -69,12 +69,16 @@ func (n *Node) stepClerk(now time.Duration) (next time.Duration) {
 	return n.clerk.Step(now, n.clock.Running(), n.barrier.Proved() && n.elector.Following().Partial == nil)
 }
 
+// hasMerged reports whether the node has all that its island has.
+func (n *Node) hasMerged() bool {
+	return n.elector.Open() && !n.barrier.Merging() && n.barrier.CaughtUp(n.replica.Held())
+}
+
 // reviewNotes is called about once a second.
 func (n *Node) reviewNotes(now time.Duration) {
 	store, meshTime := n.replica.Store(), n.clock.Now(now)
 	if n.whole() {
-		merged := n.elector.Open() && !n.barrier.Merging() && n.barrier.CaughtUp(n.replica.Held())
-		n.roll.Take(meshTime, n.mesh.Known(), func(id string) bool { return n.view.Member(id) != nil }, merged)
+		n.roll.Take(meshTime, n.mesh.Known(), func(id string) bool { return n.view.Member(id) != nil }, n.hasMerged())
 		n.holdCounts(now, meshTime)
 	}
 	store.ExpireNotes(now, meshTime)
@@ -95,6 +99,14 @@ func (n present) Heeds(records frontier.Frontier) bool {
 		return n.replica.Held().Covers(records)
 	}
 	return !n.front.Relaying()
+}
+
+// Position includes a copy that the node gave up in a split. Its heirs may be absent, and be caches as far as a share's holder knows.
+func (n present) Position() frontier.Frontier {
+	if n.view.Absent == 0 {
+		return n.member.Position()
+	}
+	return n.member.Position().Union(n.meta.handedOn.Minus(n.barrier.Lost()).Minus(n.barrier.Void()))
 }
 
 func (n present) Fingerprint() uint64 { return n.mesh.Fingerprint() }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/view"
 	"atoll/internal/role/cache"
@@ -113,7 +114,9 @@ func (n *Node) leave(now time.Duration) {
 	k.inFeed = n.feed.HasChildren()
 	n.replica.Bypass(k.inFeed)
 	m := n.meta
-	m.Joined = false
+	if m.Joined = false; n.replica.Store().HasStock() && n.view.Absent > 0 && n.Level().Mesh >= level.Bystanders.Level {
+		m.handedOn = m.handedOn.Union(member{n}.Position())
+	}
 	if n.front.Drop(now, func() bool { return n.replica.Drop(now, m.encode()) }) {
 		n.env.Log.Info("gave up the copy: this node is now a cache")
 		n.meta, k.leaving = m, false

@@ -2,9 +2,11 @@ package member
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
@@ -15,8 +17,15 @@ import (
 
 // stepStock does the node's part as a holder of shares, and as a host.
 func (n *Node) stepStock(now time.Duration) (next time.Duration) {
-	if n.view.Absent == 0 && n.elector.Open() {
-		n.holder.Settle(now, n.elector.Following().Epoch.Tag())
+	n.holder.Observe(n.view, n.elector.Following(), (n.whole() || n.holder.InUse()) && n.Level().Mesh >= level.Bystanders.Level)
+	if n.holder.HasCandidates() && n.view.Absent == 0 && n.whole() && n.hasMerged() && !n.holder.HasStock() {
+		n.holder.SeeNoStock()
+	}
+	if n.holder.AwaitsDisk() && n.replica.MetaSaved() && slices.Equal(n.meta.bystanders, n.holder.Bystanders) {
+		n.holder.Saved()
+	}
+	if n.elector.Open() {
+		n.holder.Settle(now, n.view.Absent)
 	}
 	n.holder.Adopt(func(records frontier.Frontier) bool { return !n.whole() || n.replica.Held().Covers(records) })
 	if host := n.stocks(); host != nil {
@@ -77,7 +86,18 @@ func (s stocking) State(key []byte) record.State { return s.host.Latest(key) }
 func (s stocking) Wake(key []byte)               { s.host.Granted(key) }
 func (s stocking) CallRoll()                     { s.n.roll.CallOnce() }
 func (s stocking) NextRound() uint64             { return s.n.roll.NextRound() }
-func (s stocking) AllAnswered(round uint64) bool { return s.n.roll.AllAnswered(round) }
+func (s stocking) Retired(node string) bool      { return s.n.mesh.Retired(node) }
+
+func (s stocking) AllAnswered(round uint64, excused []string) bool {
+	return s.n.roll.AllAnswered(round, excused)
+}
+
+func (s stocking) Accounted(excused []string) bool {
+	return len(s.n.mesh.Unaccounted()) == 0 && (s.n.view.Absent == 0 || !slices.ContainsFunc(s.n.mesh.Known(), func(id string) bool {
+		_, isExcused := slices.BinarySearch(excused, id)
+		return s.n.view.Member(id) == nil && !isExcused
+	}))
+}
 
 func (s stocking) Send(node string, msg []byte) {
 	var hops []string

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/test/drill/scenario"
+)
+
+func TestAPutInATransactionServesOnlyTheTakesAfterIt(t *testing.T) {
+	withStock(t, func(b bench) {
+		o := b.answerTo(b.send("a-2", record.Group([]record.Op{takeOp(12), putOp(4), takeOp(14)})...))
+		if o.Fate != order.Saved || o.Results[0].Status != record.NoStock || o.Results[2].Status != record.Applied {
+			b.t.Errorf("it ended as %+v", o.Outcome)
+		}
+	})
+}
+
+func (b bench) crashAndStart(node string) {
+	b.Kill(b.Machine(node), true)
+	b.Start(b.Machine(node), scenario.DiskKept)
+	b.Run(8 * time.Second)
+}
+
+func TestARestartedHolderDoesNotWaitForCaches(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.Run(2 * time.Second)
+		b.killAll(b.Machine("a-2"), b.Machine("c-2"))
+		b.crashAndStart("b-0")
+		b.crashAndStart("a-0")
+		b.expectTake("c-1", 10, record.Applied)
+	})
+}
+
+func TestARestartedHolderWaitsForACacheThatHasStoodBy(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.Run(2 * time.Second)
+		b.doAndSettle("{do: split, sides: [[b-0, b-2], [rest]]}")
+		b.send("b-0", takeOp(4))
+		b.awaitTail("b-2")
+		b.Kill(b.Machine("b-0"), true)
+		b.Run(50 * ms)
+		b.Kill(b.Machine("b-2"), true)
+		b.Do("{do: heal}")
+		b.crashAndStart("b-0")
+		b.expectTake("a-0", 7, record.NoShare)
+		b.Start(b.Machine("b-2"), scenario.DiskKept)
+		b.awaitValues(string(stockKey), "6")
+	})
+}
+
+func TestTheSharesOfAKeeperPassOnIfItWasRetiredAndNotIfItWasLost(t *testing.T) {
+	for name, want := range map[string]record.Status{"retired": record.Applied, "lost": record.NoShare} {
+		t.Run(name, func(t *testing.T) {
+			withStock(t, func(b bench) {
+				if want == record.Applied {
+					b.stop(b.Machine("b-0"))
+				}
+				b.Kill(b.Machine("b-0"), true)
+				b.Run(4 * time.Second)
+				b.mustForget("a-0", false, "b-0")
+				b.expectTake("a-0", 7, record.NoShare)
+				b.mustForget("a-0", true, "b-0")
+				b.expectTake("a-0", 7, want)
+				b.doAndSettle(splitOffB)
+				b.expectTake("b-1", 3, want)
+			})
+		})
+	}
+}

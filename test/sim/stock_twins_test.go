@@ -80,8 +80,8 @@ func TestAPutThatRanTwiceIsUndoneAsFarAsItsStockAllows(t *testing.T) {
 	})
 }
 
-// overdraw has two islands take 18 units of 15.
-func (b bench) overdraw() {
+// spendAPutTwice has two islands take 18 units of 15.
+func (b bench) spendAPutTwice() {
 	b.doAndSettle(splitOffB)
 	b.runAtEach([]record.Op{putOp(5)}, "a-2", "b-2")
 	b.expectTake("a-1", 10, record.Applied)
@@ -91,7 +91,7 @@ func (b bench) overdraw() {
 
 func TestAnOverdraftIsAConflictAndTheNextPutPaysIt(t *testing.T) {
 	withStock(t, func(b bench) {
-		b.overdraw()
+		b.spendAPutTwice()
 		b.awaitValues(string(stockKey), "0", "-3")
 		if r := b.insist("c-1", putOp(10)); r.Number != 7 {
 			b.t.Errorf("a put of 10 gave %+v", r)
@@ -101,7 +101,7 @@ func TestAnOverdraftIsAConflictAndTheNextPutPaysIt(t *testing.T) {
 
 func TestADebtThatTwoIslandsPayIsPaidOnce(t *testing.T) {
 	withStock(t, func(b bench) {
-		b.overdraw()
+		b.spendAPutTwice()
 		b.doAndSettle(splitOffB)
 		for _, node := range []string{"a-1", "b-1"} {
 			b.answerTo(b.send(node, record.Once(nil, []byte("next"), []record.Op{putOp(2)})...))

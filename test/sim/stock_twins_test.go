@@ -23,8 +23,8 @@ func (b bench) runAtEach(ops []record.Op, nodes ...string) {
 	}
 }
 
-// expectShares also checks the total on every keeper.
-func (b bench) expectShares(want string) {
+// expectShares also checks the total and the conflicts on every keeper.
+func (b bench) expectShares(want string, conflicts ...string) {
 	b.t.Helper()
 	ledger, bySite := record.ReadLedger(b.insist("c-2", record.Op{Kind: record.ListShares, Key: stockKey}).Old), map[string]int64{}
 	for _, share := range ledger {
@@ -36,7 +36,7 @@ func (b bench) expectShares(want string) {
 	if got := fmt.Sprint(ledger.Total()); got != want && fmt.Sprint(bySite) != want {
 		b.t.Fatalf("the stock has %s, as %v; want %s", got, bySite, want)
 	}
-	b.awaitValues(string(stockKey), fmt.Sprint(ledger.Total()))
+	b.awaitValues(string(stockKey), append([]string{fmt.Sprint(ledger.Total())}, conflicts...)...)
 }
 
 func TestAStockCommandThatRunsInSeveralIslandsCountsOnce(t *testing.T) {
@@ -73,10 +73,10 @@ func TestAPutThatRanTwiceIsUndoneAsFarAsItsStockAllows(t *testing.T) {
 		b.expectTake("a-1", 10, record.Applied)
 		b.expectTake("b-1", 8, record.Applied)
 		b.doAndSettle("{do: heal}")
-		b.expectShares("0")
+		b.expectShares("0", "-3")
 		b.save("c-1", putOp(10))
 		b.Run(3 * time.Second)
-		b.expectShares("7")
+		b.expectShares("7", "-3")
 	})
 }
 
@@ -238,25 +238,24 @@ func TestOpenASavedTakeThatSnapshotsHadHiddenTakesAStockBelowZero(t *testing.T) 
 	})
 }
 
-func TestACopyOfAStoppedFolderHoldsItsSharesUnlessTheOriginalHasRunSince(t *testing.T) {
+func TestACopyOfAStoppedFolderLeavesNoDoubtUnlessTheOriginalHasRunSince(t *testing.T) {
 	withStock(t, func(b bench) {
-		holder := b.Machine("b-0")
-		b.expectTake("a-0", 6, record.Applied)
+		holder, host := b.Machine("b-0"), b.Machine("a-0")
 		b.showBirths(holder)
-		for _, want := range []record.Status{record.Applied, record.NoShare} {
+		for runs := range 2 {
 			b.stop(holder)
-			if holder.oldDisk = holder.Disk.Clone(); want == record.NoShare {
+			if holder.oldDisk = holder.Disk.Clone(); runs > 0 {
 				b.Start(holder, scenario.DiskKept)
 				b.Run(3 * time.Second)
 				b.stop(holder)
 			}
 			b.Start(holder, scenario.DiskOld)
 			b.Run(6 * time.Second)
-			b.expectTake("b-1", 1, want)
+			if got := host.Node.Describe(host.Clock(), host.wall()).Unaccounted; len(got) != runs {
+				b.t.Errorf("after %d more runs, %v are unaccounted for", runs, got)
+			}
 		}
-		b.mustForget("a-0", true, "b-0")
-		b.Run(2 * time.Second)
-		b.expectTake("b-1", 3, record.Applied)
+		b.expectTake("b-1", 10, record.Applied) // it has never stood by
 	})
 }
 

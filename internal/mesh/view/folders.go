@@ -98,27 +98,6 @@ func (m *Mesh) noteFolder(n *node, f folder) (urgent bool) {
 	return !known || f.state() == writtenOff
 }
 
-// PeersOfCopy turns what SavePeers gave into that of a new folder. If the original was stopping, it is
-// written off at that turn. So a folder that was only moved leaves no doubt, and any later run of the original brings it back.
-func PeersOfCopy(data []byte, self string, id uint64) []byte {
-	r := wire.NewReader(data)
-	owner, original, entries := readSaved(r, self)
-	if r.Done() != nil || owner != self { // it counts as new anyway
-		return data
-	}
-	if original.state() != Running {
-		original = original.in(writtenOff)
-	}
-	data = folder{id: id}.append(wire.AppendBytes([]byte{savedMark}, self))
-	for _, e := range entries {
-		if e.id == self {
-			e.folders = append(slices.DeleteFunc(e.folders, func(f folder) bool { return f.id == original.id }), original)
-		}
-		data = e.append(data)
-	}
-	return data
-}
-
 // WriteOffs counts how often this process has heard that its folder was written off.
 func (m *Mesh) WriteOffs() int { return m.writeOffs }
 

@@ -112,6 +112,8 @@ type Node struct {
 	surveyor   survey.Surveyor
 	reclaimer  *reclaim.Reclaimer // nil unless it is a host
 	holder     stock.Holder
+	markedFor  *stock.Host // see hasMarkedStandby
+	marking    bool
 	hostLog    hostLog
 	mergeLog   mergeLog
 	carries    []*Carry

@@ -28,10 +28,23 @@ func (n *Node) stepStock(now time.Duration) (next time.Duration) {
 		n.holder.Settle(now, n.view.Absent)
 	}
 	n.holder.Adopt(func(records frontier.Frontier) bool { return !n.whole() || n.replica.Held().Covers(records) })
-	if host := n.stocks(); host != nil {
+	if host := n.stocks(); host != nil && n.hasMarkedStandby(host) {
 		return host.Step(now)
 	}
 	return math.MaxInt64
+}
+
+// hasMarkedStandby reports whether the host's disk says that its standby may get takes, if there can be any.
+func (n *Node) hasMarkedStandby(host *stock.Host) bool {
+	if n.markedFor == host || !n.holder.InUse() && !host.Busy() {
+		return true
+	}
+	if n.mesh.NoteStandby(n.elector.Following().Standby) {
+		n.markedFor, n.marking = nil, true
+	} else if !n.marking || n.mesh.PeerChanges() == n.peerChanges && n.replica.MetaSaved() {
+		n.markedFor, n.marking = host, false
+	}
+	return !n.marking
 }
 
 // stocks is nil unless the node is a host in office.
@@ -79,7 +92,7 @@ type stocking struct {
 }
 
 func (s stocking) View() *view.View              { return s.n.view }
-func (s stocking) Complete() bool                { return s.n.view.Absent == 0 && len(s.n.mesh.Unaccounted()) == 0 }
+func (s stocking) Complete() bool                { return s.n.view.Absent == 0 && !s.n.mesh.MayHideTakes() }
 func (s stocking) Held() frontier.Frontier       { return s.n.replica.Held() }
 func (s stocking) Ordered() frontier.Frontier    { return s.host.Log() }
 func (s stocking) State(key []byte) record.State { return s.host.Latest(key) }
@@ -93,7 +106,7 @@ func (s stocking) AllAnswered(round uint64, excused []string) bool {
 }
 
 func (s stocking) Accounted(excused []string) bool {
-	return len(s.n.mesh.Unaccounted()) == 0 && (s.n.view.Absent == 0 || !slices.ContainsFunc(s.n.mesh.Known(), func(id string) bool {
+	return !s.n.mesh.MayHideTakes() && (s.n.view.Absent == 0 || !slices.ContainsFunc(s.n.mesh.Known(), func(id string) bool {
 		_, isExcused := slices.BinarySearch(excused, id)
 		return s.n.view.Member(id) == nil && !isExcused
 	}))

@@ -44,7 +44,8 @@ type Event struct {
 //
 // When its node fails or refuses, or the client moves, the watch yields Interrupted, and tries the
 // nodes for as long as it takes. It then yields what has changed, and Synced.
-// For that it remembers each key and its version. It ends with an error only if
+// A collection can come again under one version, since a merge may bring its members after that.
+// The watch remembers each key and its version. It ends with an error only if
 // the context ends, the client is closed or the watch is rejected.
 //
 // If Options.RetryFor is negative, the watch ends at its first failure instead.
@@ -226,7 +227,7 @@ func (w *watch) show(in *inbox) bool {
 	last, known := w.shown[event.Key]
 	switch event.Kind {
 	case Changed:
-		if w.shown[event.Key] = (shown{event.Version, w.round}); known && last.version == event.Version {
+		if w.shown[event.Key] = (shown{event.Version, w.round}); known && last.version == event.Version && event.Type == "" {
 			return true
 		}
 	case Deleted:

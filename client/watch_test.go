@@ -4,13 +4,17 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/gomodule/redigo/redis"
+
 	"atoll/client"
+	"atoll/internal/data/session"
 	"atoll/test/drill/meshtest"
 )
 
@@ -165,4 +169,30 @@ func TestAWatchDoesNotResumeOnANodeThatIsBehind(t *testing.T) {
 	is(t, "interrupted")(m.await(t, false, map[string]string{"base": "1"}))
 	mesh.Fault(t, "{do: heal}")
 	is(t, "camp=2 synced")(m.await(t, true, map[string]string{"base": "1", "camp": "2"}))
+}
+
+// A node names a collection again when a merge brings its members, which come after its version.
+func TestAWatchRepeatsACollectionUnderOneVersion(t *testing.T) {
+	node := listen(t, func(conn net.Conn) {
+		for in, event := redis.NewConn(conn, 0, 0), ""; ; {
+			switch command, err := redis.Strings(in.Receive()); {
+			case err != nil:
+				return
+			case command[0] == "ATOLL.WATCH":
+				event = "*4\r\n+collection\r\n+ward\r\n+hash\r\n+1\r\n"
+				fmt.Fprint(conn, event)
+			default:
+				fmt.Fprintf(conn, "%s+%s\r\n", event, session.Token{Process: 1}.Text(1))
+			}
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	events := 0
+	for event, err := range connect(t, node).Watch(ctx, "") {
+		is(t, client.Changed)(event.Kind, err)
+		if events++; events == 2 {
+			break
+		}
+	}
 }

@@ -74,7 +74,11 @@ func (s State) extentOf(winner *Sibling) extent {
 	if winner.base.kind == TypeString {
 		e := s.pastRows()
 		for i := 0; i < len(s.siblings) && e.revives; i++ { // those that another island has kept lose with its head
-			e.expired = e.expired.Minus(s.siblings[i].extent().live)
+			if own := s.siblings[i].extent(); e.hasEndedUnder(&own) {
+				e.expired = e.expired.Union(own.live)
+			} else {
+				e.expired = e.expired.Minus(own.live)
+			}
 		}
 		if !winner.life.did(ended) {
 			e.deletedAt = winner.base.stamp

@@ -35,16 +35,20 @@ func (s *Sibling) foldHead(other *Sibling) {
 // unite makes one collection of the first of some groups, which is a head, and the others of its type.
 // It returns the heads that have lost: those of another type, and edits of a hash that has been deleted or of anything that has expired.
 func (s State) unite(groups []Sibling) (beaten []baseID) {
+	s.endLapsedGroups(groups)
 	first := &groups[0]
 	e, clashed := first.extent(), false // what has lost to another type stays lost
 	e.join(s.pastRows())
-	united := append(make([]extent, 0, 3), e)
+	united := append(make([]extent, 0, 3), e.unlessGone(first))
 	var ofChores frontier.Frontier
 	for i := 1; i < len(groups); i++ {
 		other := &groups[i]
 		own, deadline := other.extent(), other.deadline()
 		if own.outlives(e.deleted) {
 			ofChores = ofChores.Union(own.live)
+			continue
+		} else if e.hasEndedUnder(&own) {
+			e.expired = e.expired.Union(own.live)
 			continue
 		}
 		undone := first.base.kind == TypeStream && other.Stamp < min(e.deletedAt, first.base.pinned().rank) // by a DEL that followed a doubt
@@ -60,7 +64,7 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 		}
 		e.join(own)
 		first.restOn(other)
-		united = append(united, own)
+		united = append(united, own.unlessGone(other))
 	}
 	if first.exists() {
 		e.join(extent{live: ofChores.Union(revived(united))})
@@ -249,6 +253,8 @@ func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, h
 		e.expire(0)
 	} else if winner.base.kind != t {
 		e.live = nil
+	} else if !winner.exists() { // its removals still count, but are no part of the new collection; see extent.isKeptBy
+		e.expired = e.expired.Union(e.live)
 	}
 	e = s.extended(e, w.Dot)
 	e.event, w.Stamp = event, max(w.Stamp, s.Stamp())

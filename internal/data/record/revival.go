@@ -20,16 +20,28 @@ func (e *extent) keptBy(other *extent) frontier.Frontier {
 	return other.live.Intersect(e.expired).Minus(e.live)
 }
 
+// isKeptBy reports whether other is a collection that has expired in e. One that was emptied and made again still shows
+// the old removals, but names their records as expired too.
+func (e *extent) isKeptBy(other *extent) bool { return len(e.keptBy(other).Minus(other.expired)) > 0 }
+
+// unlessGone is e with no live record if its head has no member, and so keeps nothing.
+func (e extent) unlessGone(head *Sibling) extent {
+	if !head.exists() {
+		e.live = nil
+	}
+	return e
+}
+
 // deletedSince reports whether e has had a delete since the expiry of a collection that other has kept.
 func (e *extent) deletedSince(other *extent) bool {
-	return len(e.keptBy(other)) > 0 && !other.deleted.Covers(e.deleted)
+	return e.isKeptBy(other) && !other.deleted.Covers(e.deleted)
 }
 
 // revived is the records that come back when heads with these extents unite.
 func revived(extents []extent) (back frontier.Frontier) {
 	for _, ended := range extents {
 		for i := range extents {
-			if kept := &extents[i]; len(ended.keptBy(kept)) > 0 {
+			if kept := &extents[i]; ended.isKeptBy(kept) {
 				back = back.Union(ended.expired.Minus(kept.expired))
 			}
 		}
@@ -48,6 +60,26 @@ func (a *base) endHead(c Clock, early bool) {
 		a.era++
 	}
 	a.value = e.encode()
+}
+
+// endLapsedGroups ends each head whose deadline has passed in one island, and that another has only edited. A host would
+// end it again if those two met alone, so it must not gain the longer life of a third's collection by meeting that first.
+func (s State) endLapsedGroups(groups []Sibling) {
+	for i := 0; i < len(groups) && len(groups) > 1; i++ {
+		g := &groups[i]
+		deadline := g.deadline()
+		if deadline == 0 || g.base.kind == TypeString {
+			continue
+		}
+		own := s.only(func(a *Sibling) bool { return a.base.id() == g.base.id() })
+		if !g.base.extent().revives || !slices.ContainsFunc(own.siblings, func(a Sibling) bool { return a.life.did(ended) && a.life.longest().deadline == deadline }) {
+			continue
+		}
+		// No stamp is behind the time that deadlines go by, so this errs towards a conflict.
+		editedPast := slices.ContainsFunc(own.siblings, func(a Sibling) bool { return a.Stamp > deadline && a.exists() && a.deadline() != deadline })
+		g.base.endHead(Clock{}, editedPast || own.endedEarly(deadline))
+		g.life = g.life.after(ended)
+	}
 }
 
 // endedEarly reports whether a head of s has had an early end at this deadline. It must end again if an unseen edit comes.

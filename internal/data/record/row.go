@@ -163,6 +163,9 @@ func (h *Head) Hides(t Type, row State) bool {
 // Lost lists the hidden writes of a row that belong in its history: those that have lost
 // with their head, and those that were conflicts already when their collection went.
 func (h *Head) Lost(t Type, row State) (lost []Sibling) {
+	if t == TypeShelf {
+		return nil
+	}
 	hidden := row.only(func(a *Sibling) bool { return !a.life.did(ended) && !h.shows(t, a) })
 	beaten := func(a *Sibling) bool {
 		return h.beats(t, a) || !h.deleted.Has(a.Dot) && (h.lapsed.Has(a.Dot) || h.Contested && !h.expired.Has(a.Dot))
@@ -187,6 +190,9 @@ func (h *Head) eraOfLost(a *base) int64 {
 
 // Awaits reports whether another island may yet bring a hidden write of a row back, or make a conflict of it.
 func (h *Head) Awaits(t Type, row State) bool {
+	if t == TypeShelf {
+		return !h.wantsBack(row)
+	}
 	return row.only(func(a *Sibling) bool {
 		return a.exists() && !h.shows(t, a) && !h.deleted.Has(a.Dot) && !h.beats(t, a) && (h.expired.Has(a.Dot) || !h.Contested)
 	}).Written()

@@ -7,7 +7,7 @@ import (
 )
 
 // A host's chore must write a head if it writes rows. But that is no app's write, and must not merge as one:
-// it joins no heads, whose deadlines may differ, and it keeps no key in being that a DEL has seen all of.
+// it joins no heads, whose deadlines may differ, and it keeps no key in being that a DEL or an expiry has seen all of.
 
 // Tended is the record at dot that adds a chore's rows to one head of s, and leaves the others as they are.
 // It reports false if it would have to replace a write that is no part of the collection. The result shares no memory with s.
@@ -55,6 +55,11 @@ func (e *extent) joinChores(other extent) {
 // outlives reports whether only a chore has written e since the last of some deleted records.
 func (e *extent) outlives(deleted frontier.Frontier) bool {
 	return len(e.tends) > 0 && deleted.Covers(e.tends)
+}
+
+// hasEndedUnder reports whether the last write of an app under a chore's head has expired in e. Such a head is no renewal.
+func (e *extent) hasEndedUnder(chores *extent) bool {
+	return e.revives && len(chores.tends) > 0 && chores.outlives(e.expired.Minus(e.live))
 }
 
 // OnlyRepeats reports whether h hides nothing of a row but needless writes; see Shown. Each may yet be needed,

@@ -83,7 +83,7 @@ func (s *Sibling) spentAtEnd() *spent {
 // baseFor is the sibling that the increment op of s builds on.
 func (op *Op) baseFor(s *Sibling) *Sibling {
 	next := op.Under.baseFor(s)
-	if op.Windows && s.base.precedes(&next.base) && !IsRow(op.Key) {
+	if op.Windows && s.base.precedes(&next.base) {
 		next.base.spent = s.spentAtEnd()
 	}
 	return next

@@ -42,8 +42,7 @@ func (s *sequencer) replaceable(st *step) (_ record.State, keepsRows bool) {
 
 // runOnHidden runs an op on a row that has hidden writes. They end first, so that it builds on none of them.
 func (s *sequencer) runOnHidden(st *step, o *opened, row record.State) record.Result {
-	key := o.step.op.Key
-	o.head.Contested = o.head.Contested || len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key)
+	o.head.Contested = o.head.Contested || s.mayHaveHistory(o.step.op.Key)
 	if result, done := s.leaveRow(st, o, row); done {
 		return result
 	}
@@ -56,6 +55,10 @@ func (s *sequencer) runOnHidden(st *step, o *opened, row record.State) record.Re
 		return s.run(st)
 	}
 	start, before := s.mark(), *o
+	if awaited {
+		row = row.Clone()
+		s.shelve(st, o, row)
+	}
 	if replaces := st.picked && st.op.Kind == record.Set && !row.Forked(); !replaces || awaited || len(o.head.Lost(o.kind, row)) > 0 {
 		s.tidyRow(st, o, row)
 	}
@@ -69,6 +72,10 @@ func (s *sequencer) runOnHidden(st *step, o *opened, row record.State) record.Re
 		s.add(st.op.Key, s.state(st).Clone(), nil)
 	}
 	return result
+}
+
+func (s *sequencer) mayHaveHistory(key []byte) bool {
+	return len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key)
 }
 
 // leaveRow is a short way for the usual ops that write nothing to a hidden row.

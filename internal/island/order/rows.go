@@ -143,6 +143,8 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 	o := &s.opened
 	if st.op.Kind == record.Free {
 		return s.free(st)
+	} else if st.op.Kind == record.Tidy && record.IsShelf(st.op.Key) {
+		return s.unshelve(st)
 	}
 	if !o.is || o.kind != t || !bytes.Equal(o.step.op.Key, key) {
 		s.lookAt(&step{op: record.OpenOp(t, key, 1), writer: st.writer})

@@ -83,6 +83,9 @@ func (x *tale) run(words []string) {
 	case "waits":
 		x.now += number
 	case "reads":
+	case "parts": // it misses a node
+		at := uint64(x.now)
+		s.Parting = func() uint64 { return at }
 	case "tidies":
 		s.doAny(new(store.Tidier).Next(s.store, 100, true))
 	case "frees":
@@ -316,6 +319,15 @@ func TestExpiryAndFreeingKeepWhatALaterMergeNeeds(t *testing.T) {
 		{"a beaten add expires", "set zset", "b put T f; a DEL?; a put T g; a EXPIRE 9; b EXPIRE 7; a meets b; a waits 9; a reads; a add string", 4, 1},
 		{"a beaten add is under another type", "set zset", "b put T f; a put T g; a DEL?; a meets b; a put hash f; a put string", 8, 1},
 		{"a conflict's winner is replaced beside a delete", "zset", "a put T f; b put T f; a meets b; b put T f; a DEL; a meets b", 4, 1},
+		{"it was emptied, and both sides make it again", "hash zset",
+			"a put T f; a remove T f; b meets a; a put T g; " + ends + "b put T h; a meets b", 4, 0},
+		{"the other side only empties it", "hash zset", "a put T f; b meets a; a put T g; " + ends + "b remove T f; a put T h; a meets b", 4, 0},
+		{"both count on a member that only one had", "hash zset",
+			"a put T g; a EXPIRE 9; b meets a; a add T f; a waits 9; a add T f; b add T f; a meets b", 4 + 8, 0},
+		{"an edit meets another collection before it meets its own end", "hash set zset stream",
+			"b put T f; a put T g; c meets b; b put T h; c EXPIRE 3; c waits 9; c reads; a meets b; a meets c", 2, 0},
+		{"so does one that is past the deadline", "hash set zset stream",
+			"b put T f; a put T g; c meets b; c EXPIRE 3; c waits 9; c reads; b put T h; a meets b; a meets c", 2, 1 + 4},
 		{"a field that was counted from nothing loses twice", "hash",
 			"a put T g; b meets a; a DEL; a add T f; b add T f; a meets b; a tidies; b meets a; b add T f; a put T f; a meets b", 16, 2 + 4 + 8},
 	} {

@@ -60,6 +60,8 @@ type sequencer struct {
 
 	// Level is the mesh's. It must be set before the first request, and whenever it rises.
 	Level level.Level
+	// Parting, which may be nil, gives 0 if every known node is in the island, and otherwise changes whenever one leaves.
+	Parting func() uint64
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
 	// Scout must be set before a request that names Coming records.

@@ -231,7 +231,7 @@ func (s *Store) followHead(m *members, head record.Head) {
 				s.judgeAgain(m, []byte(key))
 			}
 		}
-		if shrunk || head.MayHaveLosers() || m.hollow() {
+		if shrunk || returned || head.MayHaveLosers() || m.hollow() {
 			m.reopen()
 		}
 	}

@@ -1,0 +1,48 @@
+package order
+
+import (
+	"bytes"
+
+	"atoll/internal/data/level"
+	"atoll/internal/data/record"
+)
+
+// shelve comes before a write replaces a row's expired ones; see record/shelf.go. Only an island that is cut off can have renewed
+// them, and only the collection that it had as it left. So a member needs one shelf for each parting, however often it expires.
+func (s *sequencer) shelve(st *step, o *opened, row record.State) {
+	if s.Parting == nil || s.Parting() == 0 || s.Level < level.Revival.Level || o.kind == record.TypeStream { // no entry is written twice
+		return
+	}
+	for i, expired := range o.head.Expired(o.kind, row, s.write(st.writer)) {
+		op := record.ShelfOp(st.op.Key, s.Parting()+uint64(s.next.Origin), i, expired)
+		switch next, _, result := s.Latest(op.Key).Apply(op, s.write(st.writer)); {
+		case result.Status != record.Applied:
+		case op.Check() != nil || s.builder.Size()-s.sizeBefore+op.Size() > maxEncodedBytes/4: // a needless conflict is better than a refusal
+			s.add(st.op.Key, record.State{}, []record.Sibling{expired})
+		default:
+			s.add(op.Key, next, nil)
+		}
+	}
+}
+
+// unshelve runs the Tidy of a shelf.
+func (s *sequencer) unshelve(st *step) record.Result {
+	key := record.Owner(st.op.Key)
+	head := &s.lookAt(&step{op: record.OpenOp(record.TypeHash, key, 1), writer: st.writer}).head
+	head.Contested = head.Contested || s.mayHaveHistory(key)
+	shelf := s.state(st)
+	if !shelf.Shows() {
+		return record.Result{}
+	} else if !s.mayTidy(st, key, head) || head.Awaits(record.TypeShelf, shelf) && st.op.Delta != head.TidyOp(nil).Delta {
+		return record.Result{Status: record.Skipped}
+	}
+	next, row, losers := head.Unshelve(s.state(st), s.write(st.writer))
+	if s.add(st.op.Key, next, nil); losers == nil {
+		return record.Result{}
+	}
+	t, _, _ := record.SplitRowKey(row)
+	if value, exists := s.shownValue(head, row); !exists || t != head.Type || !bytes.Equal(value, losers[0].Conflict().Value) {
+		s.add(row, record.State{}, losers)
+	}
+	return record.Result{}
+}

@@ -453,6 +453,7 @@ By the name of the file.
 - [A removed member came back in a merge](bugs/removed-member-returned-in-a-merge.md)
 - [A `RENAME` lost a saved member of a set](bugs/rename-after-doubt.md)
 - [A RENAME in a merge listed a false conflict](bugs/rename-in-a-merge-listed-a-false-conflict.md)
+- [A renewed counter lost to the count that followed its expiry](bugs/renewed-counter-lost-to-a-new-count.md)
 - [A renewed hash came back without a field](bugs/renewed-hash-came-back-without-a-field.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
 - [A repeated take blocked the take behind it](bugs/repeated-take-blocked-its-pipeline.md)

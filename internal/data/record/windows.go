@@ -21,8 +21,9 @@ type spent struct {
 }
 
 type spentEra struct {
-	origin frontier.Origin
-	era    int64
+	origin  frontier.Origin
+	era     int64
+	changes uint64 // of its timer in that era; see renewed_count.go
 }
 
 // maxSpent origins are told apart. A window that is older than the rest is a conflict.
@@ -38,11 +39,13 @@ func (s *spent) all() []spentEra {
 // with is never nil.
 func (s *spent) with(more []spentEra) *spent {
 	all, next := slices.Concat(s.all(), more), new(spent)
-	slices.SortFunc(all, func(a, b spentEra) int { return cmp.Or(cmp.Compare(b.era, a.era), cmp.Compare(a.origin, b.origin)) })
+	slices.SortFunc(all, func(a, b spentEra) int {
+		return cmp.Or(cmp.Compare(b.era, a.era), cmp.Compare(a.origin, b.origin), cmp.Compare(b.changes, a.changes))
+	})
 	for _, e := range all {
 		if !next.has(e) {
 			if next.len == maxSpent {
-				e.origin = 0
+				e.origin, e.changes = 0, 0
 			}
 			next.eras[next.len], next.len = e, next.len+1
 		}
@@ -51,7 +54,9 @@ func (s *spent) with(more []spentEra) *spent {
 }
 
 func (s *spent) has(e spentEra) bool {
-	return slices.ContainsFunc(s.all(), func(own spentEra) bool { return own.era >= e.era && (own.origin == e.origin || own.origin == 0) })
+	return slices.ContainsFunc(s.all(), func(own spentEra) bool {
+		return own.era >= e.era && (own.origin == 0 || own.origin == e.origin && (own.era > e.era || own.changes >= e.changes))
+	})
 }
 
 // eraOf is the one in which a tally on a was counted.
@@ -70,12 +75,12 @@ func (a *base) taken(t tally) tally {
 
 // spentAtEnd is that of the era which follows s.
 func (s *Sibling) spentAtEnd() *spent {
-	var ended []spentEra
+	ended := s.spentTimers()
 	if s.base.spent == nil && s.base.era != 0 {
 		ended = append(ended, spentEra{era: s.base.era - 1})
 	}
 	for _, t := range s.tallies {
-		ended = append(ended, spentEra{t.origin, s.base.eraOf(t)})
+		ended = append(ended, spentEra{origin: t.origin, era: s.base.eraOf(t)})
 	}
 	return s.base.spent.with(ended)
 }
@@ -112,31 +117,36 @@ func (s *Sibling) addWindows(groups []Sibling) {
 		if s.life.did(ended) {
 			into = s.reborn()
 		}
-		if !g.isUnspent(known) || Due(g.deadline(), into.base.era) {
+		if !g.isPlainCount() || Due(g.deadline(), into.base.era) {
 			continue
+		} else if g.isSpent(known) {
+			if g.life = g.renewal(known, into.base.era); g.life == nil {
+				continue
+			}
 		}
 		*s, known = *into, known.with(g.base.spent.all())
-		taken := slices.Clone(g.tallies)
-		for k := range taken {
-			taken[k] = g.base.taken(taken[k])
-		}
-		s.tallies, s.base.spent = mergeTallies(s.tallies, taken), known
+		s.tallies, s.base.spent = mergeTallies(s.tallies, g.asWindow()), known
 		s.foldLife(g)
 		s.restOn(g)
 	}
 }
 
-// isUnspent reports whether s is a plain count from nothing, no part of which has ended.
-func (s *Sibling) isUnspent(known *spent) bool {
-	return s.base.kind == TypeString && !s.base.exists && s.base.era != overText && s.base.pin == nil && len(s.tallies) > 0 &&
-		!slices.ContainsFunc(s.shares, s.owes) &&
-		!slices.ContainsFunc(s.tallies, func(t tally) bool { return t.floor != 0 || known.has(spentEra{t.origin, s.base.eraOf(t)}) })
+// isPlainCount reports whether s is a number that follows no uncertain write.
+func (s *Sibling) isPlainCount() bool {
+	_, isNumber := s.base.number()
+	return s.base.kind == TypeString && s.exists() && (isNumber || !s.base.exists) && s.base.era != overText && s.base.pin == nil &&
+		!slices.ContainsFunc(s.shares, s.owes) && !slices.ContainsFunc(s.tallies, func(t tally) bool { return t.floor != 0 })
 }
 
-// hasAdded reports whether the winner s has all the counts of a sibling in a lesser era.
+// isSpent reports whether any part of the value of s, which is in a lesser era, has ended.
+func (s *Sibling) isSpent(known *spent) bool {
+	return s.base.exists || slices.ContainsFunc(s.tallies, func(t tally) bool { return known.has(spentEra{origin: t.origin, era: s.base.eraOf(t)}) })
+}
+
+// hasAdded reports whether the winner s has the whole value of a sibling in a lesser era.
 func (s *Sibling) hasAdded(a *Sibling) bool {
-	return s.base.spent != nil && a.base.precedes(&s.base) && len(a.tallies) > 0 && !s.life.did(ended) && !slices.ContainsFunc(a.tallies, func(t tally) bool {
-		i, found := slices.BinarySearchFunc(s.tallies, a.base.taken(t), compareTallies)
+	return s.base.spent != nil && a.base.precedes(&s.base) && a.exists() && !s.life.did(ended) && !slices.ContainsFunc(a.asWindow(), func(t tally) bool {
+		i, found := slices.BinarySearchFunc(s.tallies, t, compareTallies)
 		return !found || s.tallies[i].count < t.count
 	})
 }
@@ -146,7 +156,7 @@ func (s *Sibling) hasWindowOf(t twin) bool {
 	i, _ := slices.BinarySearchFunc(s.tallies, tally{origin: t.dot().Origin, window: 1}, compareTallies)
 	for ; i < len(s.tallies) && s.tallies[i].origin == t.dot().Origin; i++ {
 		if (&base{dot: s.base.dot, era: s.base.eraOf(s.tallies[i])}).digest() == t.base {
-			return true
+			return s.tallies[i].count >= t.nth // a renewed value lacks what expired in the other island
 		}
 	}
 	return false
@@ -183,7 +193,7 @@ func (s State) windowsVersion(winner *Sibling) string {
 
 // The encoding is
 //
-//	spent = count, then for each: origin number + 1, or 0 for all; the era's distance from the base's
+//	spent = count, then for each: origin number + 1, or 0 for all; the era's distance from the base's; changes
 func (c *Coder) appendSpent(b []byte, of *base) []byte {
 	b = wire.AppendUint(b, uint64(of.spent.len))
 	for _, e := range of.spent.all() {
@@ -191,7 +201,7 @@ func (c *Coder) appendSpent(b []byte, of *base) []byte {
 		if e.origin != 0 {
 			number = c.number(e.origin) + 1
 		}
-		b = wire.AppendInt(wire.AppendUint(b, number), of.era-e.era)
+		b = wire.AppendUint(wire.AppendInt(wire.AppendUint(b, number), of.era-e.era), e.changes)
 	}
 	return b
 }
@@ -207,14 +217,14 @@ func (c *Coder) readSpent(r *wire.Reader, into *base) {
 		if number := r.Uint(); number != 0 {
 			e.origin = c.origin(r, number-1)
 		}
-		e.era, s.len = into.era-r.Int(), s.len+1
+		e.era, e.changes, s.len = into.era-r.Int(), r.Uint(), s.len+1
 	}
 	into.spent = s
 }
 
 func (d Digest) withSpent(s *spent) Digest {
 	for _, e := range s.all() {
-		d = d.With(uint64(e.origin)).With(uint64(e.era))
+		d = d.With(uint64(e.origin)).With(uint64(e.era)).With(e.changes)
 	}
 	return d
 }

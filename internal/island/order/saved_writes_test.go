@@ -118,6 +118,8 @@ func (x *tale) run(words []string) {
 		}
 		given := &toldDeadline{x.now + number, shown}
 		x.deadlines, s.heardOf[given] = append(x.deadlines, given), true
+	case "PERSIST":
+		s.do(record.Op{Kind: record.Expire, Key: mergedKey})
 	case "DEL":
 		x.replace(s, func(toldWrite) bool { return true }, record.Op{Kind: record.Del, Key: mergedKey})
 	case "DEL?": // after an uncertain write

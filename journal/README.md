@@ -315,6 +315,7 @@ By the name of the file.
 - [A group was given a deleted entry in a merge](bugs/group-got-a-deleted-entry-in-a-merge.md)
 - [A group that read many streams never got an entry](bugs/group-of-many-streams-never-delivered.md)
 - [A split while keys were freed lost a count](bugs/half-freed-counter-lost-a-count.md)
+- [`WATCH` missed a key that was made, deleted and freed](bugs/watch-missed-a-freed-key.md)
 - [After a doubt, half a hash outlived the other side's later `DEL`](bugs/hash-outlived-del-after-a-doubt.md)
 - [A hash that was renewed in two splits lost its fields](bugs/hash-renewed-in-two-splits-lost-its-fields.md)
 - [A connection's first request was held up, and replaced its app's next write](bugs/held-first-request.md)

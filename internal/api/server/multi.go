@@ -156,6 +156,8 @@ func (c *conn) versionsToWatch(keys [][]byte) []string {
 			return nil
 		} else if info.Partial {
 			versions[i] = order.PartedVersion(versions[i], c.server.backend.Status().Epoch)
+		} else if versions[i] == "" {
+			versions[i] = record.FirstMissing
 		}
 	}
 	return versions

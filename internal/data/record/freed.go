@@ -2,6 +2,7 @@ package record
 
 import (
 	"slices"
+	"strconv"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
@@ -121,6 +122,16 @@ func (s State) atVersion(version []byte) bool {
 		return NamesNoWrite(string(version))
 	}
 	return s.Version() == unlifted(string(version))
+}
+
+// FirstMissing is a missing key's version before any floor, for a WATCH. The empty one holds for a freed key too.
+const FirstMissing = "0000000000000000"
+
+// FreedSince reports whether a key that was missing at some version may have been written, deleted and freed since.
+// No freed delete of the key is later than freedAt.
+func (f *Floor) FreedSince(version []byte, freedAt int64) bool {
+	missingAt, err := strconv.ParseInt(string(version), 16, 64)
+	return err == nil && min(freedAt, f.FreesBefore()) > missingAt
 }
 
 // Stamps is s.Stamps, with a bound in the place of a marker that may have been freed.

@@ -123,6 +123,7 @@ type Op struct {
 	KeepsRows  bool               // the members that it replaces go to their histories. It does not travel
 	Pins       bool               // it may; see pin.go. It does not travel
 	Windows    bool               // an Incr may say what its key has spent; see windows.go. It does not travel
+	Freed      bool               // for IfVersion: a write since that version may have been freed. It does not travel
 	Key, Value []byte             // Value is for Set
 	Match      []byte             // for IfEqual and IfVersion
 	Delta      int64              // for Incr, or the time of a Timing

@@ -239,7 +239,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	if op.WantOld && existed {
 		r.Old = append([]byte{}, old...)
 	}
-	if op.Cond == IfVersion && !s.atVersion(op.Match) {
+	if s.outdates(op) {
 		r.Status = Outdated
 		return s, nil, r
 	}
@@ -295,7 +295,11 @@ func (op *Op) mustOutrank(winner *Sibling) bool {
 
 // Meets reports whether the condition of a Require holds.
 func (s State) Meets(op *Op) bool {
-	return op.allowed(s.Value(nil)) && (op.Cond != IfVersion || s.atVersion(op.Match))
+	return op.allowed(s.Value(nil)) && !s.outdates(op)
+}
+
+func (s State) outdates(op *Op) bool {
+	return op.Cond == IfVersion && (op.Freed || !s.atVersion(op.Match))
 }
 
 func (op *Op) allowed(old []byte, existed bool) bool {

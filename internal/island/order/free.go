@@ -13,6 +13,12 @@ func (s *sequencer) free(st *step) record.Result {
 	return record.Result{}
 }
 
+// freedSince is for a key with no sibling. The store still has its marker if the batch that frees it is unsaved.
+func (s *sequencer) freedSince(key, version []byte) bool {
+	gone, _ := s.store.State(key).Gone()
+	return s.store.Floor().FreedSince(version, max(gone.Stamp, s.store.FreedAt(key)))
+}
+
 // rescue archives an orphan.
 func (s *sequencer) rescue(st *step, orphan []record.Sibling) {
 	var next record.State

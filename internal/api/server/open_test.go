@@ -3,6 +3,10 @@ package server
 import (
 	"bytes"
 	"testing"
+	"time"
+
+	"atoll/internal/data/session"
+	"atoll/internal/island/order"
 )
 
 // Neither write has been answered, so both orders are right, but an app may count on the order in which it sent them.
@@ -24,4 +28,21 @@ func TestOpenAWriteBehindALongPipelineIsOvertakenOnAnotherConnection(t *testing.
 	if second.send("GET k"); second.reply() == "old" {
 		t.Log("expected failure: the write that was sent first came last")
 	}
+}
+
+// Its command should run, but the node cannot tell it from one that was held up until after the DEL.
+func TestOpenARestedClientsCommandIsDroppedWholeIfItClosesAfterADelete(t *testing.T) {
+	if ops := handedOver(t, "MSET a 1 b 2", "DEL a", order.Saved, false); len(ops) > 0 {
+		t.Fatalf("%d of its ops ran, which is not the expected failure", len(ops))
+	}
+	t.Log("expected failure: none of it ran")
+}
+
+func TestOpenAWriteUnderIfLostIsStampedAheadByTheFloorThatItsTokenBrought(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute})
+	c, key := f.dial(), []byte("k")
+	token := session.Token{ID: 1}.Lost(session.Token{}.IfLost(f.MeshTime(f.Now())+40_000), key)
+	c.script("ATOLL.SESSION "+string(token.Text(0)), "a1....", "ATOLL.SESSION IFLOST", "a1....")
+	c.script("SET k next", "+OK")
+	t.Log("expected failure: it was saved before the clock had passed its floor")
 }

@@ -63,3 +63,16 @@ func TestACollectionsDeadlineHoldsOnlyForItsOwnSessionsUncertainValue(t *testing
 		}
 	}
 }
+
+// A connection with no token has no name, so the pin cannot tell that DEL from the script's.
+func TestOpenARenewalAfterAScriptBeatsAnotherAppsDeleteThroughItsNode(t *testing.T) {
+	got := newPairs(t, "SET k 40 EX 600").play("EVAL return(1) 1 k", "EXPIRE k 900", byNode, func(p *pairs, saver order.Site, first []record.Op) order.Site {
+		near := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first)
+		near.Run(secondAt+300, firstNode, opsOf(t, "DEL k"))
+		return p.merge(saver, near)
+	})
+	if got.String() != "map[k:40 k ends:191]" {
+		t.Fatalf("got %v, which is not the expected failure", got)
+	}
+	t.Log("expected failure: the later DEL has lost")
+}

@@ -60,6 +60,14 @@ func TestEveryWriteHasASample(t *testing.T) {
 	}
 }
 
+func TestAClientTakesADeadlineThatMayHavePassedForADelete(t *testing.T) {
+	for _, command := range lines("PEXPIREAT k 1; EXPIREAT k 7000; EXPIRE k -1; PEXPIRE k 0; GETEX k EXAT 1; GETEX k PXAT 1") {
+		if _, retimed, overwritten := written.Keys(bytes.Fields([]byte(command))); len(retimed) != 0 || len(overwritten) != 1 {
+			t.Errorf("%s retimes %q and overwrites %q", command, retimed, overwritten)
+		}
+	}
+}
+
 func TestAClientKnowsTheKeysOfEveryWrite(t *testing.T) {
 	for _, sample := range slices.Concat(samples, stockSamples) {
 		keys, retimed, overwritten := written.Keys(bytes.Fields([]byte(sample)))

@@ -16,10 +16,12 @@
 
 The case still failed, since the node did not follow which members a host picks. Leaving out every add behind a pop would drop the jobs of producers that write and close.
 
-**Fix.** A node keeps the hashes of the names in a pop's answer, or the range of a removal by score. A closed client's add waits for the pops that have got ahead of it. Each member that they took then counts as deleted by a rival (`guard/pops.go`).
+**Fix.** A node keeps the hashes of the names in a pop's answer. A closed client's add waits for the pops that have got ahead of it. Each member that they took then counts as deleted by a rival (`guard/pops.go`).
 
-**Test.** `TestADepartedClientsAddDoesNotPutBackWhatAPopThatGotAheadHasTaken` failed in four of its six stories.
+**Test.** `TestADepartedClientsAddDoesNotPutBackWhatAPopThatGotAheadHasTaken` failed for each kind of pop.
 
-**Cost.** The app's node decodes each pop's query and answer once more, and keeps up to 2 KiB of it.
+**Cost.** The app's node decodes each pop's answer once more, and keeps up to 2 KiB of it.
 
-**Left.** `ZREMRANGEBYRANK` and `ZREMRANGEBYLEX` are not followed, nor are names after the first 256. Neither is a pop that came over 10 ms before the add, since a worker that puts its job back sends the same packets.
+**What failed.** At first a removal by score covered its whole range. But a worker reads the range before it removes it, and had not seen the new job. A model-run tester lost 30 jobs of 500 in that way (`clients/closing-producers-jobs-vanish`).
+
+**Left.** Removals by range name no member, so they are not followed, nor are names after the first 256. Neither is a pop that came over 10 ms before the add, since a worker that puts its job back sends the same packets.

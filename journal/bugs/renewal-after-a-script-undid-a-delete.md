@@ -10,6 +10,6 @@
 
 **Tests.** `TestARenewalAfterADoubtUndoesNoOtherAppsWrite` failed for a script and for a `SET`. `TestAPinnedKeysVersionRisesAndNamesOneValue` now draws such pins, and passed 30,000 histories.
 
-**Cost.** Up to 20 bytes more in a pinned key's state.
+**Cost.** Up to 22 bytes more in a pinned key's state.
 
 **Left.** A write through one of the session's own nodes may be the one in doubt, and so may the base of a counter. The pin still beats those, and all writes once a token has left eight nodes.

@@ -12,6 +12,10 @@
 
 **Cost.** Two readings of the clock and a few atomic steps for each request. For 15 s after such a stall, an honest increment gets `UNCERTAIN` once, if it looks like one that a client of its machine left unanswered in it.
 
+**What failed.** A model-run tester found two losses in the first version.
+- An `OK` had come to wait for another site too, so a far site made every write a stall (`count-once/far-site-makes-closed-increments-vanish`). The round trip now includes the farthest member's.
+- A script that sends `INCR` and closes was taken for a client that gave up. The next such script was refused, left that unread too, and so renewed the doubt without end (`count-once/closed-increments-vanish-long-after-a-stall`). A client that closes within 50 ms now wants no reply. The island's stall leaves it out, and any doubt passes through only three such. `TestAStallOfTheIslandCostsScriptsThatWantNoReplyNothing` and `TestScriptsThatLookLikeAResendDoNotKeepItsDoubtAlive` failed before.
+
 **Option that lost,** on paper. Learning the usual time of a write needs no routes. But a node whose only writes so far have met stalls would take those for usual.
 
 **Left.** The cases with no fault have their two runs in the decision. `count-once/increment-resent-to-another-node` has these. A client sends `INCR beds` to a node, which is killed once the host has it, and another node then gets `INCR beds` from that address. In one run the reply had left the first node, and the second is a new call. In the other it had not, and this is the resend. Every node that is left has had the same packets, and the total must be 2 or 1. Only a refusal suits both. That takes every client's address and digests at the host, for each increment, and was not built.

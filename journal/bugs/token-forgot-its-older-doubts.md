@@ -6,10 +6,12 @@
 
 **Cause.** A full token dropped its lowest floor.
 
-**Fix.** It keeps the highest of the floors that it drops, with no name. A host applies that to every key of the session, while a write through a node that the session has left can still turn up. Earlier releases take it for one more key's.
+**Fix.** It keeps the highest of the floors that it drops, and a Bloom filter of their keys (`session/dropped.go`). Once the session has moved, a key that the filter may have gets that floor.
 
 **Test.** `TestATokenProtectsMoreKeysThanItNames` failed in all four stories.
 
-**Cost.** In that time, the session's writes to other keys also come after whatever another island wrote before that floor. So its increments count on such a `SET`, and its `DEL` of a missing key leaves a marker.
+**Cost.** Up to about 1,500 more characters in such a token. The filter has 3,328 bits, and fills up after some thousands of keys. A key that it has by chance is treated as in doubt: the session's writes of it come after whatever another island wrote before that floor. Nodes and Go clients of 0.4.0 drop the filter.
+
+**What failed.** The first fix had no filter, and gave the floor to every key. A model-run tester of it showed that after an uncertain `MSET` of 70 keys, a renewal of another key undid a logout (`record/large-uncertain-write-undoes-a-logout`). `TestAFullTokenLeavesKeysAloneThatWereNeverInDoubt` failed with that fix.
 
 **Option that lost,** on paper. Refusing those writes would last for as long as the node that was left is off.

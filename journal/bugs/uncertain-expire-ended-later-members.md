@@ -25,3 +25,5 @@ If another app changed a member after the floor and before the uncertain deadlin
 **Cost.** 2 bytes in the record of an `EXPIRE`, and up to 7 in later states of that key. Another app's `EXPIRE` from before the floor gives way too.
 
 **Option that lost,** on paper. Pinning each counter in doubt needs no stamp, but would change its version at every chore. The overruled timer keeps its count of changes instead.
+
+**Left.** An uncertain `SET … EX` still ends an increment that was saved after its deadline, which goes to the history (`record/uncertain-timed-set-ends-a-later-count`). Its timer has no stamp, so nothing shows that it is from level 2. No fix was tried.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAMembersCountOutlastsAnUncertainSetOfItsKey` got 2. `TestNoWriteUndoesItsSessionsNextInAMerge` no longer excuses these pairs.
 
-**Cost.** One byte in a pin, or seven with the note.
+**Cost.** 10 bytes in a pin that has the note.

@@ -10,7 +10,7 @@
 
 **Tests.** `TestNoWriteUndoesItsSessionsNextInAMerge` no longer excuses these pairs, and fails without the fix. `TestACollectionsDeadlineHoldsOnlyForItsOwnSessionsUncertainValue` requires that another app's value is spared.
 
-**Cost.** One byte in a pin, or seven if it has such a deadline.
+**Cost.** Up to 27 bytes in a pin that has such a deadline.
 
 **Left.** That test still excuses two sets of pairs. These options were weighed on paper, and none was built.
 

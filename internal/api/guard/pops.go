@@ -10,38 +10,28 @@ import (
 	"atoll/internal/data/wire"
 )
 
-// A pop names no member, so it is a rival only of the members that its answer names. A removal by score covers a range.
+// A pop names no member, so it is a rival only of the members that its answer names.
 
 // maxPopped bounds the names that are kept of one answer.
 const maxPopped = 256
 
-// A taking is what such a write has removed.
-type taking struct {
-	names    []uint64
-	byScore  bool
-	min, max collection.Bound
-}
+// A taking has the hashes of the members that such a write has removed.
+type taking []uint64
 
-func takingOf(op *record.Op, result *record.Result) *taking {
-	t := new(taking)
-	if q := collection.ReadQuery(wire.NewReader(op.Value)); q != nil && q.By == collection.Score {
-		t.byScore, t.min, t.max = true, q.Min, q.Max
-	} else if found := collection.ReadFound(wire.NewReader(result.Old)); found != nil {
+func takingOf(result *record.Result) *taking {
+	var t taking
+	if found := collection.ReadFound(wire.NewReader(result.Old)); found != nil {
 		for _, m := range found.Members[:min(len(found.Members), maxPopped)] {
-			t.names = append(t.names, maphash.String(keySeed, m.Name))
+			t = append(t, maphash.String(keySeed, m.Name))
 		}
 	}
-	return t
+	return &t
 }
 
-// covers reports whether t would have removed what op writes to a row.
-func (t *taking) covers(op *record.Op) bool {
-	if t.byScore {
-		score, ok := record.ParseScore(op.Value)
-		return ok && op.Kind == record.SetScore && (score > t.min.Score || score == t.min.Score && !t.min.Open) && (score < t.max.Score || score == t.max.Score && !t.max.Open)
-	}
+// covers reports whether op would put back a member that t has.
+func (t taking) covers(op *record.Op) bool {
 	_, _, member := record.SplitRowKey(op.Key)
-	return kindOf(op) != counted && slices.Contains(t.names, maphash.Bytes(keySeed, member))
+	return kindOf(op) != counted && slices.Contains(t, maphash.Bytes(keySeed, member))
 }
 
 // PoppedSince reports whether any connection has sent such a write since some time.

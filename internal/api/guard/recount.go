@@ -68,7 +68,7 @@ func (r *recounts) add(key uint64, conn int64, at time.Duration, op *record.Op) 
 	n := &r.last[r.next%lastFollowed]
 	r.droppedAt = max(r.droppedAt, n.at)
 	n.key, n.conn, n.at, n.kind, n.delta = key, conn, at, kindOf(op), op.Delta
-	if n.pops = op.Kind == record.Remove; n.pops {
+	if n.pops = op.Kind == record.Remove && op.WantOld; n.pops {
 		r.poppedAt = max(r.poppedAt, at)
 	}
 	if op.Kind.AddsFloat() { // Sum cannot hold its amount
@@ -92,7 +92,7 @@ func (r *Rivals) Ended(number uint64, ops []record.Op, results []record.Result, 
 				ended = Unsure
 			} else if len(results) == len(ops) && guarded <= 0 && results[i].Status == record.Applied {
 				if ended = Sure; ops[i].Kind == record.Remove && n.ended.Load() == pending {
-					n.taken.Store(takingOf(&ops[i], &results[i]))
+					n.taken.Store(takingOf(&results[i]))
 				}
 			}
 			n.ended.CompareAndSwap(pending, number<<certaintyBits|uint64(ended))

@@ -91,13 +91,13 @@ func (r *Resends) sweep(now time.Duration) {
 	}
 	r.log.sweeping = true
 	defer func() { r.log.sweeping = false }()
-	stalled := r.stalledSinceSweep(now)
+	node, island := r.stalledSinceSweep(now)
 	for t := range r.trails {
 		switch {
 		case t.sock == nil && now >= t.until:
 			r.forget(t)
 		case t.sock != nil:
-			if stalled {
+			if node || island && !t.hasty {
 				r.suspect(t)
 			}
 			r.tidy(t, now)
@@ -111,9 +111,9 @@ func (r *Resends) sweep(now time.Duration) {
 	}
 }
 
-func (r *Resends) stalledSinceSweep(now time.Duration) bool {
+func (r *Resends) stalledSinceSweep(now time.Duration) (node, island bool) {
 	_, woke := r.pulse.LastStall(now)
-	return max(woke, r.Saving.lastStall(now)) > r.sweptAt
+	return woke > r.sweptAt, r.Saving.lastStall(now) > r.sweptAt
 }
 
 // suspect says that a fault has met all of a trail's increments so far.
@@ -189,7 +189,7 @@ func (r *Resends) suspected(digest uint64, now time.Duration) bool {
 	}
 	r.mu.Lock()
 	defer r.unlock()
-	if r.stalledSinceSweep(now) {
+	if node, island := r.stalledSinceSweep(now); node || island {
 		r.sweep(now)
 	}
 	for t := range r.suspects {
@@ -225,6 +225,9 @@ func (r *Resends) claim(by *Trail, now time.Duration, canWait, moreComing bool) 
 	}
 	if owner == nil || longer && canWait {
 		return nil, longer
+	}
+	if by.hastyBefore = owner.hastyBefore; owner.hasty {
+		by.hastyBefore++
 	}
 	if len(resent) > len(got) { // it stays until all has come, in case this is another client
 		by.repeated = owner

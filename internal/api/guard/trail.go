@@ -14,6 +14,8 @@ const (
 	unreadFor = 250 * time.Millisecond
 	// longestHold is how long increments wait for the rest of a resend. Their client must not time out again.
 	longestHold = leastTimeout * 3 / 4
+	// A client that closes within haste of its increments wants no reply. One doubt outlasts only so many of those.
+	haste, mostHasty = 50 * time.Millisecond, 3
 )
 
 // A Socket is a client's connection. Any goroutine may ask for its state.
@@ -35,8 +37,9 @@ type Trail struct {
 
 	// Only that goroutine uses these.
 	parsed, answered, replied int64
-	unstarted                 []uint64 // the last digests up to parsed
-	held                      []uint64 // the same, while they wait to be judged
+	unstarted                 []uint64      // the last digests up to parsed
+	held                      []uint64      // the same, while they wait to be judged
+	askedAt                   time.Duration // of the first that is unanswered
 	heldAt, addedAt           time.Duration
 	patientAt                 time.Duration // a wait that found no resend is not repeated until then
 	expected                  []uint64      // the rest of a resend
@@ -45,22 +48,24 @@ type Trail struct {
 	written                   <-chan struct{}
 
 	// These are under the lock of all.
-	id       uint32
-	sock     Socket // nil once it has ended
-	digests  []uint64
-	started  int64 // the number of the last digest. Those up to it may have taken effect.
-	acked    int64
-	taken    int64 // those too that the client seems to have gone on from
-	faultTo  int64
-	claimed  int64
-	replies  []reply
-	verified int  // replies that are acked
-	overlaps bool // it sends while it waits for a reply
-	endless  bool // it has counted for longer than a pipeline lasts
-	left     bool
-	resend   []uint64 // the digests, while it is abandoned
-	until    time.Duration
-	logged   entry
+	id          uint32
+	sock        Socket // nil once it has ended
+	digests     []uint64
+	started     int64 // the number of the last digest. Those up to it may have taken effect.
+	acked       int64
+	taken       int64 // those too that the client seems to have gone on from
+	faultTo     int64
+	claimed     int64
+	replies     []reply
+	verified    int  // replies that are acked
+	overlaps    bool // it sends while it waits for a reply
+	endless     bool // it has counted for longer than a pipeline lasts
+	left        bool
+	hasty       bool     // see haste
+	hastyBefore int      // so many such have handed its doubt on
+	resend      []uint64 // the digests, while it is abandoned
+	until       time.Duration
+	logged      entry
 
 	counted     []uint64 // the digests that the peaks take to be owed
 	countedFrom int64
@@ -97,6 +102,9 @@ func (t *Trail) Add(args [][]byte, now time.Duration) (number int64, doubted boo
 		digest = (digest + xxh3.Hash(arg)) * t.machine
 	}
 	first := t.answered == t.parsed
+	if first {
+		t.askedAt = now
+	}
 	t.parsed++
 	t.unstarted = append(t.unstarted, digest)
 	if len(t.expected) > 0 && t.expected[0] == digest && now < t.expectedUntil {
@@ -213,6 +221,13 @@ func (t *Trail) Sent(bytes int64, owesMore bool, now time.Duration) {
 	}
 }
 
+// HungUp says that the client will send no more.
+func (t *Trail) HungUp(now time.Duration) {
+	t.all.mu.Lock()
+	defer t.all.mu.Unlock()
+	t.hasty = t.hasty || now-t.askedAt < haste && !t.all.pulse.HeldUp(now, now)
+}
+
 // End comes before the socket is closed. After a stop, a client sends what it has not finished to the next process.
 func (t *Trail) End(now time.Duration, stopping bool) {
 	r := t.all
@@ -221,13 +236,14 @@ func (t *Trail) End(now time.Duration, stopping bool) {
 	if t.sock == nil {
 		return
 	}
-	if r.stalledSinceSweep(now) {
+	if node, island := r.stalledSinceSweep(now); node || island && !t.hasty {
 		r.suspect(t)
 	}
 	if len(t.digests) > 0 {
 		r.check(t, now)
 	}
 	_, suspect := r.suspects[t]
+	suspect = suspect && !(t.hasty && t.hastyBefore >= mostHasty)
 	delete(r.suspects, t)
 	if t.sock, t.until, t.taken = nil, now+Window, t.acked; !suspect && !stopping {
 		r.forget(t)

@@ -45,6 +45,9 @@ const (
 func (c *conn) hangUp() {
 	if !c.hungUp {
 		c.hungUp, c.sentFirst, c.stayed = true, c.sock.sent, false
+		if c.trail != nil {
+			c.trail.HungUp(c.server.backend.Now())
+		}
 	}
 }
 

@@ -15,8 +15,8 @@ func TestAResendIsKnownIfTheIslandSavedNothingForLongerThanItsDistanceExplains(t
 		c := f.dial()
 		c.send("INCR a")
 		f.awaitOps(1)
-		c.Close()
 		time.Sleep(clientTimeout / 2)
+		c.Close()
 		f.resume()
 		f.dial().script("INCR a", want)
 	}
@@ -36,4 +36,33 @@ func TestASlowQuestionIsNoStallOfTheIsland(t *testing.T) {
 	c.Close()
 	f.resume()
 	f.dial().script("INCR a", ":2")
+}
+
+// sendAndClose is a script that wants no reply.
+func (f *fake) sendAndClose(t *testing.T, command string) {
+	ours, theirs := connectedSockets(t)
+	sendWithClose(theirs, command)
+	theirs.Close()
+	f.serveNow(ours, 0)
+}
+
+func TestAStallOfTheIslandCostsScriptsThatWantNoReplyNothing(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute, WriteTrip: func() time.Duration { return 0 }})
+	f.stall()
+	time.AfterFunc(clientTimeout, f.resume)
+	for range 6 {
+		f.sendAndClose(t, "INCR a")
+	}
+	f.dial().script("GET a", "6")
+}
+
+func TestScriptsThatLookLikeAResendDoNotKeepItsDoubtAlive(t *testing.T) {
+	f := start(t, Config{})
+	f.giveUp("INCR a")
+	f.resume()
+	time.Sleep(clientTimeout)
+	for range 10 {
+		f.sendAndClose(t, "INCR a")
+	}
+	f.dial().script("INCR a", ":...")
 }

@@ -21,7 +21,7 @@ func TestADepartedClientsAddDoesNotPutBackWhatAPopThatGotAheadHasTaken(t *testin
 		{"ZADD q 2 job", "ZPOPMIN q", order.Saved, nil},
 		{"ZADD q 2 job 3 next", "ZMPOP 1 q MAX", order.Saved, []string{"next"}},
 		{"SADD q job next", "SPOP q", order.Saved, []string{"next"}},
-		{"ZADD q 2 job 3 next", "ZREMRANGEBYSCORE q 0 (3", order.Saved, []string{"next"}},
+		{"ZADD q 2 job 3 next", "ZREMRANGEBYSCORE q 0 (3", order.Saved, []string{"job", "next"}}, // its app may have read the range first
 		{"ZADD q 2 job", "ZPOPMIN other", order.Saved, []string{"job"}},
 		{"ZADD q 2 job", "ZPOPMIN q", order.Refused, []string{"job"}},
 	} {

@@ -36,7 +36,9 @@ func (c *conn) repeats(k *call) (doubted bool) {
 		c.judgeResend(true) // it needs them all in the queue
 	}
 	k.increment, doubted = c.trail.Add(k.args, c.now)
-	c.increments = k.increment
+	if c.increments = k.increment; c.hungUp || c.sock.ended.Load() {
+		c.trail.HungUp(c.now)
+	}
 	return doubted
 }
 

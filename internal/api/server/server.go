@@ -92,7 +92,7 @@ type Config struct {
 	Folder         disk.FS       // for knowing resends after a kill; nil for none
 	Boot           string        // tells one start of the machine from another
 	Tight          func() bool   // whether the store may be full; nil for never
-	// WriteTrip is how long a write's messages travel, to the standby and back. It may be nil.
+	// WriteTrip is how long a write's messages can travel with no fault. It may be nil.
 	WriteTrip func() time.Duration
 	// Lost reports whether a token names writes that the mesh was recovered without. It may be nil.
 	Lost    func(token frontier.Frontier) bool

@@ -171,11 +171,17 @@ func (h *Head) recounted(row State) State {
 	return row
 }
 
+const pinHasMore = -1 // is no rank
+
 // The encoding is
 //
-//	pin = session, nodes, retyped, anyType, rank, timed, counted, and unless that is 0: before, first
+//	pin = unless they are all 0: pinHasMore, session, nodes, retyped, anyType
+//	      rank, timed, counted, and unless that is 0: before, first
 func (c *Coder) appendPin(b []byte, p *pin) []byte {
-	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendUint(b, p.by.session), p.by.nodes), p.retyped), p.anyType)
+	if p.by != (Doubter{}) || p.retyped != 0 || p.anyType != 0 {
+		b = wire.AppendInt(b, pinHasMore)
+		b = wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendUint(b, p.by.session), p.by.nodes), p.retyped), p.anyType)
+	}
 	if b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, p.rank), p.timed), p.counted); p.counted != 0 {
 		b = c.AppendDot(c.AppendDot(b, p.before), p.first)
 	}
@@ -183,8 +189,11 @@ func (c *Coder) appendPin(b []byte, p *pin) []byte {
 }
 
 func (c *Coder) readPin(r *wire.Reader) *pin {
-	p := &pin{by: Doubter{r.Uint(), r.Uint()}, retyped: r.Int(), anyType: r.Int(), rank: r.Int(), timed: r.Int(), counted: r.Int()}
-	if p.counted != 0 {
+	p := &pin{rank: r.Int()}
+	if p.rank == pinHasMore {
+		*p = pin{by: Doubter{r.Uint(), r.Uint()}, retyped: r.Int(), anyType: r.Int(), rank: r.Int()}
+	}
+	if p.timed, p.counted = r.Int(), r.Int(); p.counted != 0 {
 		p.before, p.first = c.ReadDot(r), c.ReadDot(r)
 	}
 	return p

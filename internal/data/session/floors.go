@@ -49,11 +49,11 @@ func (f Floors) with(more ...KeyFloor) Floors {
 	return f
 }
 
-// highest keeps only so many floors, and gives the greatest of the rest.
-func (f Floors) highest(most int) (_ Floors, dropped int64) {
+// highest keeps only so many floors, and gives the rest too.
+func (f Floors) highest(most int) (kept, dropped Floors) {
 	for len(f) > most {
 		i := slices.Index(f, slices.MinFunc(f, func(a, b KeyFloor) int { return cmp.Compare(a.Floor, b.Floor) }))
-		f, dropped = slices.Concat(f[:i], f[i+1:]), f[i].Floor
+		f, dropped = slices.Concat(f[:i], f[i+1:]), append(dropped, f[i])
 	}
 	return f, dropped
 }

@@ -23,35 +23,6 @@ func (o Overwrites) With(key []byte, floor int64) Overwrites {
 	return Overwrites(Floors(o).with(KeyFloor{longHashOf(key), floor}))
 }
 
-// unnamed is the hash under which a token keeps the highest floor of those that it had no room for. It sorts first.
-const unnamed = 0
-
-// Unnamed is a floor that may be any key's.
-func (o Overwrites) Unnamed() int64 {
-	if len(o) == 0 || o[0].Key != unnamed {
-		return 0
-	}
-	return o[0].Floor
-}
-
-// WithUnnamed raises that.
-func (o Overwrites) WithUnnamed(floor int64) Overwrites {
-	if floor <= 0 {
-		return o
-	}
-	return Overwrites(Floors(o).with(KeyFloor{unnamed, floor}))
-}
-
-func (o Overwrites) join(more ...KeyFloor) Overwrites {
-	o = Overwrites(Floors(o).with(more...))
-	named := Floors(o[min(o.Unnamed(), 1):])
-	if len(named) <= maxOverwrites {
-		return o
-	}
-	kept, dropped := named.highest(maxOverwrites)
-	return Overwrites(kept).WithUnnamed(max(o.Unnamed(), dropped))
-}
-
 // Overwrote follows Doubt or Lost, if the writes may have replaced what some keys held.
 func (t Token) Overwrote(keys ...[]byte) Token {
 	for _, key := range keys {
@@ -68,7 +39,7 @@ func (t Token) Created(key []byte) Token { return t.overwrote(valueOf(key), key)
 // Retimed is Overwrote for writes that only change a deadline, and so leave ValueFloor as it is.
 func (t Token) Retimed(keys ...[]byte) Token {
 	for _, key := range keys {
-		t.Overwrites = t.Overwrites.join(Overwrites(nil).WithValue(key, t.ValueFloor(key))...)
+		t.addOverwrites(Overwrites(nil).WithValue(key, t.ValueFloor(key))...)
 		t = t.overwrote(deadlineOf(key), key).overwrote(key, key)
 	}
 	return t
@@ -123,6 +94,6 @@ func membersOf(key []byte) []byte { return append([]byte("ÿmembers "), key...) 
 func (t Token) floorOf(key []byte) int64 { return max(t.Floor, t.Keys.Of(key)) }
 
 func (t Token) overwrote(name, key []byte) Token {
-	t.Overwrites = t.Overwrites.join(Overwrites(nil).With(name, t.floorOf(key))...)
+	t.addOverwrites(Overwrites(nil).With(name, t.floorOf(key))...)
 	return t
 }

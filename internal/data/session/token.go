@@ -27,6 +27,7 @@ type Token struct {
 	Seal  Seal // of its floors
 
 	Overwrites Overwrites
+	Dropped    Dropped
 	Node       uint32 // the record.Writer that last gave it or took it on, or 0
 	Left       Moves
 }
@@ -125,9 +126,10 @@ func (t Token) Join(later Token) Token {
 	t.ID, t.Floor, t.Seal = cmp.Or(t.ID, later.ID), max(t.Floor, later.Floor), max(t.Seal, later.Seal)
 	t = t.raise(later.Keys...)
 	later.ID, later.Floor, later.Keys, later.Seal = t.ID, t.Floor, t.Keys, t.Seal
-	t.Overwrites = t.Overwrites.join(later.Overwrites...)
+	t.Dropped = t.Dropped.with(later.Dropped...)
+	t.addOverwrites(later.Overwrites...)
 	t.Node, t.Left = cmp.Or(later.Node, t.Node), t.Left.join(later.Left...)
-	later.Overwrites, later.Node, later.Left = t.Overwrites, t.Node, t.Left
+	later.Overwrites, later.Dropped, later.Node, later.Left = t.Overwrites, t.Dropped, t.Node, t.Left
 	switch {
 	case len(later.There) == 0:
 		t.Elsewhere = t.Elsewhere.Union(later.Elsewhere)
@@ -159,8 +161,10 @@ func (t Token) Append(b []byte) []byte {
 	if t.ID != 0 {
 		elsewhere = elsewhere.Union(frontier.Of(frontier.Range{Origin: idOrigin, First: t.ID, Last: t.ID}))
 	}
-	if t.ID != 0 && Seal(t.ID) < sealMark && t.Seal != 0 { // earlier releases read only the first range of this origin
-		elsewhere = elsewhere.Union(frontier.Of(frontier.Range{Origin: idOrigin, First: uint64(t.Seal), Last: uint64(t.Seal)}))
+	for _, word := range append(slices.Clip(t.Dropped), uint64(t.Seal)) {
+		if t.ID != 0 && t.ID < word { // earlier releases read only the first range of this origin
+			elsewhere = elsewhere.Add(frontier.Range{Origin: idOrigin, First: word, Last: word})
+		}
 	}
 	var keys []frontier.Range
 	if t.Node != 0 {
@@ -187,6 +191,8 @@ func ReadToken(r *wire.Reader) Token {
 			t.Elsewhere = append(t.Elsewhere, span)
 		case span.Origin == idOrigin && t.ID != 0 && Seal(span.First) >= sealMark:
 			t.Seal = Seal(span.First)
+		case span.Origin == idOrigin && t.ID != 0 && span.First >= droppedMark:
+			t.Dropped = t.Dropped.with(span.First)
 		case span.Origin == idOrigin:
 			t.ID = cmp.Or(t.ID, span.First)
 		case span.Last > maxFloor:
@@ -198,7 +204,7 @@ func ReadToken(r *wire.Reader) Token {
 		case span.Origin < overwriteOrigins:
 			t.Left = t.Left.join(KeyFloor{uint32(span.Origin - moveOrigins), int64(span.Last)})
 		case span.Origin < keyOrigins:
-			t.Overwrites = t.Overwrites.join(KeyFloor{uint32(span.Origin - overwriteOrigins), int64(span.Last)})
+			t.addOverwrites(KeyFloor{uint32(span.Origin - overwriteOrigins), int64(span.Last)})
 		default:
 			t = t.raise(KeyFloor{uint32(span.Origin - keyOrigins), int64(span.Last)})
 		}

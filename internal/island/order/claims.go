@@ -1,11 +1,8 @@
 package order
 
 import (
-	"slices"
-
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
-	"atoll/internal/data/session"
 )
 
 // claim gives a write what keeps its session's SET from replacing a later increment; see record.Claim.
@@ -41,20 +38,10 @@ func (s *sequencer) claim(st *step) {
 
 // doubt gives an op the floor above its session's write in doubt.
 func (s *sequencer) doubt(op *record.Op) {
-	unnamed := s.unnamedDoubt()
-	op.Floor, op.Pins = max(s.turns.overwriteOf(op.Key), unnamed), s.Level >= level.Doubts.Level
+	op.Floor, op.Pins = s.turns.overwriteOf(op.Key), s.Level >= level.Doubts.Level
 	if op.Floor != 0 && op.Kind == record.Expire {
-		op.ValueFloor, op.Doubter = max(s.turns.turn.Overwrites.OfValue(op.Key), unnamed), s.turns.doubter()
+		op.ValueFloor, op.Doubter = s.turns.turn.Overwrites.OfValue(op.Key), s.turns.doubter()
 	}
-}
-
-// unnamedDoubt is the floor of those that the token had no room for. It holds for every key, while such a write may yet turn up.
-func (s *sequencer) unnamedDoubt() int64 {
-	floor := s.turns.turn.Overwrites.Unnamed()
-	if floor == 0 || !slices.ContainsFunc(s.turns.turn.Left, func(move session.KeyFloor) bool { return s.Roll.MayTurnUp(record.Writer(move.Key), floor) }) {
-		return 0
-	}
-	return floor
 }
 
 // doubter is nil if the session's token may have forgotten a node that it used.

@@ -125,14 +125,12 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 		if turn.RaiseKey(op.Key, token.Keys.Of(op.Key)); op.Kind == record.Set { // its stamp alone outranks any write
 			continue
 		}
+		token := token.Recalling(op.Key)
 		floor := token.Overwrites.Of(op.Key)
 		if !op.Kind.Counts() {
 			floor = token.Overwrites.Any(op.Key)
 		}
 		turn.Overwrites, turn.Left = turn.Overwrites.With(op.Key, floor), token.Left
-		if len(token.Left) > 0 { // or else its node has all of its doubts
-			turn.Overwrites = turn.Overwrites.WithUnnamed(token.Overwrites.Unnamed())
-		}
 		if mayRetime(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.ValueFloor(op.Key))
 		}

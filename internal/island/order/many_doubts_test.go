@@ -36,3 +36,18 @@ func TestATokenProtectsMoreKeysThanItNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullTokenLeavesKeysAloneThatWereNeverInDoubt(t *testing.T) {
+	for _, c := range []struct{ start, other, second, want string }{
+		{"SET k ann EX 600", "DEL k", "EXPIRE k 900", "map[]"},
+		{"HSET k a 1", "DEL k", "HSET k b 2", "map[]"},
+		{"", "SET k 7", "DEL k", "map[k:7]"},
+	} {
+		got := newPairs(t, c.start).play("SET i 1", c.second, byFullToken, func(p *pairs, saver order.Site, _ []record.Op) order.Site {
+			return split(p, saver, opsOf(t, c.other))
+		})
+		if got.String() != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}

@@ -33,3 +33,15 @@ All new connections share the next proof, and the requests of one HTTP connectio
 **Cost.** In an election, a new connection's first read waits for the new host.
 
 **Failed on the way.** With a timeout of 500 ms and the host 600 ms away, 0 of 10 first reads were served with no fault (`first-read-outlasts-timeout`). No proof can come in time there, since a node cannot tell how a round trip divides. Such a node now takes both ways to be equal, and serves 10 of 10 in 0.43 s. On a path that is slower downwards it can still miss a write.
+
+## An open connection: a trial, not kept
+
+A trial build made every read with no token wait for a proof from after it came. That is what the rule for an address at two nodes comes to when all apps share an address, as in a drill or behind a proxy.
+
+| One run each, on four cores | Without | With |
+|---|---|---|
+| `open-connection-misses-own-write` | Broken | 0 of 20 missed |
+| The `demo` drill: a read at p50, p99 | 2.5 ms, 0.4 s | 151 ms, 1.9 s |
+| Its refused reads | 0.01% | 0.97% |
+
+Every promise of the drill held in both, and the first ran on busier cores. So the cure works, at that price. Nodes do not yet tell each other their clients' addresses, which would confine it to such apps. That part was not built, and remains to try.

@@ -222,3 +222,23 @@ func TestOpenACacheOfTheHostsSiteThatCrashesAsItsLinkFailsGoesBack(t *testing.T)
 		b.expectFailure(len(got) > 0 && got[0] == "old", "a-4 has shown the new value, and gives %v", got)
 	})
 }
+
+func TestOpenACacheWhoseDiskHadFailedGoesBackAfterACrash(t *testing.T) {
+	t.Parallel()
+	unjudged(t, calmSites, idle(), func(b bench) {
+		m := b.Machine("b-4")
+		b.Run(6 * time.Second)
+		b.set(m.ID, "k", "old")
+		b.Run(3 * time.Second)
+		b.BreakDisk(m, DiskHangs, 7*time.Second)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(6 * time.Second)
+		b.set(m.ID, "k", "new")
+		b.Kill(m, true)
+		b.Do("{do: split, sides: [[a, b-4], [rest]]}")
+		b.Start(m, scenario.DiskKept)
+		b.Run(6 * time.Second)
+		got := b.values(m, "k")
+		b.expectFailure(len(got) > 0 && got[0] == "old", "b-4 has saved the new value, and gives %v", got)
+	})
+}

@@ -7,6 +7,7 @@ from time import monotonic as now
 from lib.relayed import Mesh
 
 THIN_BITS, QUEUE = 2e6, 0.1
+UNANSWERED = 100  # The load writes ahead of its replies, which may wait for the camp.
 
 
 def make_thin(mesh: Mesh) -> None:
@@ -29,5 +30,7 @@ def make_thin(mesh: Mesh) -> None:
 async def load(mesh: Mesh) -> None:
     c = await mesh.connect("hq1")
     for i in range(10**6):
-        await c("SET", f"scan:{i % 5000}", os.urandom(4000).hex())
-        await asyncio.sleep(0.01)
+        c.send(("SET", f"scan:{i % 5000}", os.urandom(4000).hex()))
+        if i >= UNANSWERED:
+            await c.reply()
+        await asyncio.sleep(0.011)

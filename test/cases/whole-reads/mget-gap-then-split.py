@@ -33,15 +33,17 @@ async def test(mesh, control):
 
     async def write():
         nonlocal last
-        c, saved = await mesh.connect("hq0"), []
-        while True:
+        c, check, saved = await mesh.connect("hq0"), await mesh.connect("hq0"), []
+        replies = asyncio.create_task(c.reader.read())  # It awaits no OK, since that would wait until the gap is filled.
+        while not replies.done():
             last += 1
             log.append(("mset", last))
-            if await c("MSET", f"a:{last}", 1, f"b:{last}", 1, "last", last) == "OK":
-                saved.append((time.monotonic(), last))
+            c.send(("MSET", f"a:{last}", 1, f"b:{last}", 1, "last", last))
+            saved.append((time.monotonic(), last))
             while saved and saved[0][0] < time.monotonic() - 0.3:
-                log.append(("incr", saved.pop(0)[1]))
-                await c("INCR", f"b:{log[-1][1]}")
+                if await check("GET", f"b:{(pair := saved.pop(0)[1])}") == "1":
+                    log.append(("incr", pair))
+                    c.send(("INCR", f"b:{pair}"))
             await asyncio.sleep(0.01)
 
     app = asyncio.create_task(write())

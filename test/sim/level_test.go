@@ -121,3 +121,19 @@ func TestEmptyNodesOfALaterReleaseRaiseNoLevelAmongThemselves(t *testing.T) {
 		b.expectRefusal("upgrade or forget these nodes: b-0, b-1, b-2", "a-0", "a-1")
 	})
 }
+
+func TestACarriedFileRaisesNoLevelOverOlderNodes(t *testing.T) {
+	var file []byte
+	unjudged(t, overASatellite, idle(), func(b bench) { // a site that was founded apart
+		b.install(nextRelease, "hq-0", "hq-1", "far-0", "far-1")
+		b.Run(10 * time.Second)
+		file = b.fileOf("hq-0")
+	})
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		b.install(nextRelease, "a-0", "a-1")
+		c := b.Machine("a-0").carryIn(file)
+		if b.Run(5 * time.Second); c.Err == nil || !strings.HasSuffix(c.Err.Error(), "these nodes: b-0, b-1, b-2") || b.Machine("a-0").Node.Status().Absent > 0 {
+			b.t.Errorf("the carry is at %+v:%s", c.Carry, b.Describe())
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"atoll/internal/data/level"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/carry"
 	"atoll/internal/island/fresh"
@@ -45,6 +46,9 @@ func (c *carryIn) admit(now time.Duration) error {
 		return errors.New("the island has split meanwhile")
 	} else if len(needs) > 0 {
 		return nil
+	}
+	if own := n.Level(); m.Level > max(own.Mesh, own.Bound) && len(own.Older) > 0 { // the rise would cut those off
+		return fmt.Errorf("the file has feature level %d, and this mesh has %d; first upgrade or forget these nodes: %s", m.Level, own.Mesh, level.Some(own.Older))
 	}
 	if err := n.room.gauge.MayTakeIn(n.replica.Store().Stats().Bytes, c.file.Growth()); err != nil {
 		return err

@@ -59,8 +59,15 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 			return total, err
 		}
 	}
+	shortened := new(shortening)
 	if s.timed && s.collected && opts.Existing == Archive {
-		if err = s.archiveShortened(ctx, c, now); err != nil {
+		if shortened, err = s.shortening(now); err != nil {
+			return total, err
+		}
+	}
+	var groups rewound
+	if s.collected && opts.Existing == Keep {
+		if groups, err = s.rewoundGroups(ctx, c); err != nil {
 			return total, err
 		}
 	}
@@ -70,7 +77,7 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		case batch[0].Conflict != nil:
 			return addConflicts(ctx, c, batch)
 		case batch[0].Member.Type != "":
-			return addMembers(ctx, c, batch, opts.Existing)
+			return shortened.around(ctx, c, batch, func() (Loaded, error) { return addMembers(ctx, c, batch, opts.Existing) })
 		case batch[0].Shares != nil:
 			return addStocks(ctx, c, batch)
 		case opts.Existing == Archive:
@@ -102,7 +109,7 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 					}
 					return false
 				}
-				return kindOf(r) == kind
+				return kindOf(r) == kind && !groups.has(r)
 			}
 			err = inOrder(ctx, loadsInFlight, s.batches(wanted, mostOf[kind], opts.PerSecond, window), write, count)
 		}

@@ -11,15 +11,17 @@ import (
 
 	"atoll/client"
 	"atoll/cmd/atoll/bulk"
+	"atoll/internal/api/sheet"
 	"atoll/test/drill/meshtest"
 )
 
 // A restorer runs commands on keys under its own prefix, backs them up and restores them.
 type restorer struct {
-	t      *testing.T
-	client *client.Client
-	prefix string
-	file   bytes.Buffer
+	t         *testing.T
+	client    *client.Client
+	prefix    string
+	file      bytes.Buffer
+	meanwhile func() // follows each batch of a restore
 }
 
 func newRestorer(t *testing.T) *restorer {
@@ -28,7 +30,7 @@ func newRestorer(t *testing.T) *restorer {
 	c, err := client.New(client.Options{Addrs: m.Addrs(meshtest.Keeper)})
 	meshtest.Must(t, err)
 	t.Cleanup(func() { c.Close() })
-	return &restorer{t: t, client: c, prefix: meshtest.Prefix(t)}
+	return &restorer{t: t, client: c, prefix: meshtest.Prefix(t), meanwhile: func() {}}
 }
 
 // do runs a command in which @ stands for a key.
@@ -51,7 +53,7 @@ func (r *restorer) restore(existing bulk.Policy) bulk.Loaded {
 	spool, err := bulk.SpoolBackup(bytes.NewReader(r.file.Bytes()), "")
 	meshtest.Must(r.t, err)
 	defer spool.Close()
-	loaded, err := spool.Load(r.t.Context(), r.client, bulk.LoadOptions{Existing: existing, Progress: func(int) {}})
+	loaded, err := spool.Load(r.t.Context(), r.client, bulk.LoadOptions{Existing: existing, Progress: func(int) { r.meanwhile() }})
 	meshtest.Must(r.t, err)
 	return loaded
 }
@@ -177,5 +179,46 @@ func TestAnOverwriteListsTheNewerMembersWhoseLifeItShortens(t *testing.T) {
 		if len(losers) != 1 || !strings.Contains(losers[0].Member+losers[0].Value, "newer") {
 			t.Errorf("the %s has the conflicts %v, %v", key, losers, err)
 		}
+	}
+}
+
+func TestAnOverwriteListsTheMembersThatAreSavedWhileItRuns(t *testing.T) {
+	r := newRestorer(t)
+	r.do("text", "SET @ v") // which is written first
+	for _, key := range []string{"persisted", "made"} {
+		r.do(key, "HSET @ saved v")
+		r.do(key, "EXPIRE @ 5000")
+	}
+	r.backUp()
+	r.do("persisted", "PERSIST @")
+	r.do("made", "DEL @")
+	r.meanwhile = sync.OnceFunc(func() {
+		r.do("persisted", "HSET @ newer v")
+		r.do("made", "HSET @ newer v")
+	})
+	r.restore(bulk.Archive)
+	for _, key := range []string{"persisted", "made"} {
+		if losers, err := r.client.Conflicts(t.Context(), r.prefix+key); len(losers) != 1 || losers[0].Member != "newer" {
+			t.Errorf("%s has the conflicts %v, %v", key, losers, err)
+		}
+	}
+}
+
+// A group that is made at 0 in a new stream has no round, like all those of release 0.4.
+func TestARestoreMakesNoLiveGroupSkipEntries(t *testing.T) {
+	r := newRestorer(t)
+	r.do("old", "XADD @ * f v")
+	r.do("old", "XGROUP CREATE @ g 0")
+	r.do("old", "XREADGROUP GROUP g c NOACK STREAMS @ >")
+	var file bytes.Buffer
+	_, err := bulk.Export(t.Context(), r.client, r.prefix, sheet.NewWriter(&file, sheet.JSONL), func(int) {})
+	meshtest.Must(t, err)
+	spool, err := bulk.SpoolSheet(&file, sheet.Options{KeyColumn: "key", ValueColumn: "value", Note: func(string) {}}, r.prefix)
+	meshtest.Must(t, err)
+	defer spool.Close()
+	r.do(r.prefix+"old", "XGROUP CREATE @ g 0 MKSTREAM")
+	_, err = spool.Load(t.Context(), r.client, bulk.LoadOptions{Existing: bulk.Keep, Progress: func(int) {}})
+	if got := r.do(r.prefix+"old", "XREADGROUP GROUP g c STREAMS @ >"); err != nil || got == nil {
+		t.Errorf("the group gave %v, %v", got, err)
 	}
 }

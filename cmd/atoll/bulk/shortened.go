@@ -2,9 +2,10 @@ package bulk
 
 import (
 	"context"
+	"fmt"
 	"iter"
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -27,8 +28,16 @@ func (t timedCollection) shortens(present client.Dump) bool {
 	return present.Type == t.kind && (present.ExpiresAt.IsZero() || present.ExpiresAt.After(t.deadline))
 }
 
-// archiveShortened copies such members to their keys' histories. It must come before the keys get their deadlines.
-func (s *Spool) archiveShortened(ctx context.Context, c *client.Client, now time.Time) error {
+// A shortening copies such members to their keys' histories.
+type shortening struct {
+	timed map[string]timedCollection
+
+	mu     sync.Mutex // several batches may have one key
+	copied map[xxh3.Uint128]bool
+	last   time.Time // of the latest copies, which is in their versions
+}
+
+func (s *Spool) shortening(now time.Time) (*shortening, error) {
 	timed := map[string]timedCollection{}
 	err := s.read(func(r backup.Record) error {
 		if kindOf(r) == members && r.ExpiresAt.After(now) {
@@ -39,22 +48,43 @@ func (s *Spool) archiveShortened(ctx context.Context, c *client.Client, now time
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	for keys := range slices.Chunk(slices.Sorted(maps.Keys(timed)), batchRecords) {
-		present, err := c.DumpMany(ctx, keys...)
-		if present = slices.DeleteFunc(present, func(d client.Dump) bool { return !timed[d.Key].shortens(d) }); len(present) > 0 {
-			err = archiveOthers(ctx, c, present, timed, now)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return &shortening{timed: timed, copied: map[xxh3.Uint128]bool{}, last: now}, err
 }
 
-func archiveOthers(ctx context.Context, c *client.Client, present []client.Dump, timed map[string]timedCollection, now time.Time) error {
+// around writes a batch of members. It copies before that, since the deadline may be due at once,
+// and again after it, since apps go on writing until the key has its deadline.
+func (s *shortening) around(ctx context.Context, c *client.Client, batch []backup.Record, write func() (Loaded, error)) (loaded Loaded, err error) {
+	var keys []string
+	for _, r := range batch {
+		if s.timed[r.Key].members != nil {
+			keys = append(keys, r.Key)
+		}
+	}
+	if len(keys) == 0 {
+		return write()
+	}
+	present, err := c.DumpMany(ctx, slices.Compact(keys)...)
+	present = slices.DeleteFunc(present, func(d client.Dump) bool { return !s.timed[d.Key].shortens(d) })
+	if err == nil {
+		err = s.archiveOthers(ctx, c, present)
+	}
+	if err == nil {
+		loaded, err = write()
+	}
+	if err == nil {
+		err = s.archiveOthers(ctx, c, present)
+	}
+	return loaded, err
+}
+
+func (s *shortening) archiveOthers(ctx context.Context, c *client.Client, present []client.Dump) error {
+	if len(present) == 0 {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.last = s.last.Add(time.Millisecond)
+	now := s.last
 	snapshot, err := c.Snapshot(ctx)
 	if err != nil {
 		return err
@@ -66,7 +96,8 @@ func archiveOthers(ctx context.Context, c *client.Client, present []client.Dump,
 			if err != nil {
 				return err
 			}
-			if !timed[d.Key].members[xxh3.HashString(m.Name)] {
+			if sum := xxh3.HashString128(fmt.Sprintf("%q%q%s", d.Key, m.Name, m.Value)); !s.copied[sum] && !s.timed[d.Key].members[xxh3.HashString(m.Name)] {
+				s.copied[sum] = true
 				version := record.MemberVersion(record.VersionOfCopy(now.UnixMilli()), kind, []byte(m.Name))
 				copies = append(copies, backup.Record{Key: d.Key, Conflict: &client.Conflict{Value: m.Value, Exists: true, Version: version, Time: now}})
 			}

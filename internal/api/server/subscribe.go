@@ -143,7 +143,7 @@ func (c *conn) renewInterest() {
 // subscribed holds k until no change or message after its reply can be missed.
 func (c *conn) subscribed(k *call) bool {
 	if c.subscriptions == nil {
-		c.listener = listener{c.server.hub.Notices(c.sock.wake), &subscriptions{channels: map[string]bool{}, patterns: map[string]bool{}, shards: map[string]bool{}}}
+		c.listener = listener{watcher: c.server.hub.Notices(c.sock.wake), subscriptions: &subscriptions{channels: map[string]bool{}, patterns: map[string]bool{}, shards: map[string]bool{}}}
 		c.subscriptions.inbox.sock = c.sock
 	}
 	if !k.wanted {
@@ -311,7 +311,7 @@ func (c *conn) publish(channel, payload []byte) {
 }
 
 func (c *conn) notifyStatus(stale bool) {
-	c.subscriptions.stale = stale
+	c.subscriptions.stale, c.holding.warned = stale, false
 	for channel := range c.subscriptions.channels {
 		c.sendStatus(channel, false)
 	}

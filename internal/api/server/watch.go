@@ -5,7 +5,6 @@ import (
 
 	"atoll/internal/api/watch"
 	"atoll/internal/data/record"
-	"atoll/internal/data/users"
 )
 
 // relayedBytes is the room for values in a Door's socket pair, and again in its caller's socket.
@@ -20,6 +19,8 @@ var watchCommands = []*command{
 type listener struct {
 	watcher       *watch.Watcher // nil if it has neither
 	subscriptions *subscriptions
+	holding       holding
+	pacing        pacing
 }
 
 func (c *conn) watchPrefix(args [][]byte) {
@@ -88,18 +89,21 @@ func (c *conn) stream() {
 	} else if c.stopping.Load() {
 		c.endWatch("this node is stopping")
 	}
+	if c.appLags() {
+		return
+	}
 	for until := c.server.backend.Now() + briefBurst; c.watcher != nil && !c.ended && c.sock.unsent() == 0; {
 		if len(c.out.Buf) >= smallShareBytes || c.server.backend.Now() > until { // its client's commands get a turn
 			c.sock.wake()
 			return
 		}
-		if c.server.doubt(c.user.Name, c.now, false) != users.Sure || c.roster != c.server.logins.roster.Load() {
-			c.wakeBy(c.now + meetPoll)
+		if c.holdsStream() {
 			return
 		}
 		sent := c.subscriptions != nil && c.sendPublished()
 		switch u := c.watcher.Next(); {
 		case u == nil && !sent:
+			c.caughtUp()
 			return
 		case u == nil:
 		case u.Kind == watch.Changed && c.hides(u.Key):
@@ -127,6 +131,7 @@ func (c *conn) sendValue(u *watch.Update) {
 	case watch.Synced:
 		c.out.Push(1)
 		c.out.Text("synced")
+		c.pacing.on = true
 		c.see(c.server.backend.Seen())
 	default:
 		c.endWatch(u.Reason)

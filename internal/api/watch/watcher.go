@@ -168,6 +168,13 @@ func (w *Watcher) Next() *Update {
 	return u
 }
 
+// HasUnread reports whether Next has an update to give.
+func (w *Watcher) HasUnread() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.queue) > 0
+}
+
 // skips reports whether e is a delete that has nothing to take back from a watcher that awaits Synced:
 // it has been given nothing, or the delete is within old, and so from before all that it was given.
 // The state decides, since it is what would be sent, and may be later than e's event.

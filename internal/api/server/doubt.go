@@ -39,7 +39,7 @@ func (s *Server) doubt(name string, now time.Duration, forACL bool) users.Doubt 
 		}
 	}
 	// Last, since news of users comes ahead of what ends the other doubts.
-	if woke, awaited := s.justWoke(now, wary), s.logins.roster.Load().awaited; woke || awaited.Has(name) || forACL && awaited != 0 {
+	if woke, r := s.justWoke(now, wary), s.logins.roster.Load(); woke || r.awaited.Has(name) && !r.unchanged.Has(name) || forACL && r.awaited != 0 {
 		return users.Waiting
 	}
 	return users.Sure

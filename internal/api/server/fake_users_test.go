@@ -24,6 +24,8 @@ type loneUsers struct {
 func (l *loneUsers) Users() *users.Table         { return l.Table() }
 func (l *loneUsers) AwaitedUsers() users.Buckets { return users.Buckets(l.awaited.Load()) }
 
+func (l *loneUsers) UnchangedUsers() *users.Names { return nil }
+
 func (l *loneUsers) UsersAsOf() time.Duration {
 	if l.unproved.Load() {
 		return 0

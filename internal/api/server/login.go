@@ -23,6 +23,8 @@ type Users interface {
 	Users() *users.Table
 	// AwaitedUsers are those of whom news is on its way.
 	AwaitedUsers() users.Buckets
+	// UnchangedUsers are those of them for whom it will change nothing.
+	UnchangedUsers() *users.Names
 	// UsersAsOf is the last time at which the node is known to have been in touch with its island, or really cut off.
 	UsersAsOf() time.Duration
 	// EditUsers blocks until the edits are saved here and on another node, and counts the users changed.
@@ -40,8 +42,9 @@ type logins struct {
 // A roster is what one table comes to on this node.
 type roster struct {
 	users.Roster
-	table   *users.Table
-	awaited users.Buckets
+	table     *users.Table
+	awaited   users.Buckets
+	unchanged *users.Names
 }
 
 var noUsers users.Table
@@ -50,9 +53,9 @@ var noUsers users.Table
 func (s *Server) FollowUsers() {
 	old, next := cmp.Or(s.logins.roster.Load(), new(roster)), roster{table: &noUsers}
 	if s.cfg.Users != nil {
-		next.awaited, next.table = s.cfg.Users.AwaitedUsers(), s.cfg.Users.Users()
+		next.awaited, next.unchanged, next.table = s.cfg.Users.AwaitedUsers(), s.cfg.Users.UnchangedUsers(), s.cfg.Users.Users()
 	}
-	if old.table == next.table && old.awaited == next.awaited {
+	if old.table == next.table && old.awaited == next.awaited && old.unchanged == next.unchanged {
 		return
 	}
 	next.Roster = next.table.Roster(s.cfg.Password, s.cfg.Secret, catalogue(), old.Roster)

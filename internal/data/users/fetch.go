@@ -18,11 +18,12 @@ import (
 // The byte after wire.KindUserMarks. A number and some marks follow it.
 const (
 	noteSummary  = iota // the sender's marks, as a link starts, if it has any
-	noteOffer           // its table covers these; the number is that of a passage
+	noteOffer           // its table covers these; the number is that of a passage. An outline may follow
 	noteWarning         // some node is fetching these; the number names the warning
 	noteAsk             // then the asker's own marks
 	noteAnswer          // then the users, packed
 	noteFetching        // a warning from a node of this site that has asked for them
+	noteOutline         // then an outline of them; see outline.go
 )
 
 const (
@@ -35,12 +36,18 @@ const (
 
 // fetching is the part of a Spreader that gets what was only offered.
 type fetching struct {
-	digest   digest
-	silent   []string     // the peers whose summaries may yet come
-	covered  recent[mark] // the table has all that these had
-	offers   []offer      // of which something is still wanted
-	wants    map[mark]*want
-	warnings recent[uint64]
+	digest    digest
+	silent    []string     // the peers whose summaries may yet come
+	covered   recent[mark] // the table has all that these had
+	offers    []offer      // of which something is still wanted
+	wants     map[mark]*want
+	warnings  recent[uint64]
+	summaries map[string][]mark // by peer
+
+	lastOutlined []mark // in an offer of this node's
+	unchanged    *Names
+	outlined     []mark // that it was worked out from
+	outlinedIn   *Table
 }
 
 type offer struct {
@@ -55,6 +62,7 @@ type want struct {
 	warnedAt  time.Duration
 	asked     string        // a peer, if any
 	leftUntil time.Duration // to another node of the site
+	outline   map[userPrint]bool
 }
 
 func note(kind byte, number uint64, marks []mark) []byte {
@@ -76,6 +84,7 @@ func (s *Spreader) Note(now time.Duration, peer string, r *wire.Reader) error {
 	case noteOffer:
 		s.offers = append(s.offers, offer{peer, number, marks})
 		s.warn(now, noteWarning, s.newWarning(), peer, slices.DeleteFunc(s.lacking(marks), func(m mark) bool { return s.wants[m] != nil }))
+		s.takeOutline(peer, marks, r.Rest())
 		s.endOffers(&passage{})
 	case noteWarning, noteFetching:
 		lacking := s.lacking(marks)
@@ -87,6 +96,8 @@ func (s *Spreader) Note(now time.Duration, peer string, r *wire.Reader) error {
 		}
 	case noteAsk:
 		s.answer(peer, marks, readMarks(r))
+	case noteOutline:
+		s.takeOutline(peer, marks, r.Rest())
 	case noteAnswer:
 		brought, err := unpack(r.Rest())
 		if err != nil {
@@ -108,7 +119,8 @@ func (s *Spreader) Greeted(peer string) {
 }
 
 func (s *Spreader) compare(peer string, theirs []mark) {
-	s.silent = without(s.silent, peer)
+	s.silent, s.summaries[peer] = without(s.silent, peer), theirs
+	s.repeatWarnings(peer)
 	if differ := minus(s.digest.marks(), theirs); len(differ) > 0 {
 		s.tell([]string{peer}, 0, s.Table().within(bucketsOf(differ)), differ)
 	}
@@ -119,7 +131,7 @@ func (s *Spreader) tell(peers []string, passage uint64, some *Table, marks []mar
 	whole := some.Append(header(passage))
 	for _, peer := range peers {
 		if len(whole) > inlineBytes && s.Peer(peer).Fetches {
-			s.Send(peer, note(noteOffer, passage, marks))
+			s.Send(peer, s.withOutline(note(noteOffer, passage, marks), marks))
 		} else {
 			s.Send(peer, whole)
 		}
@@ -134,21 +146,21 @@ func (s *Spreader) wanted(test func(mark, *want) bool) []mark {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.wants)), func(m mark) bool { return !test(m, s.wants[m]) })
 }
 
-// noteAll spares each peer the marks that it has offered. On a thin path, warnings of those would crowd out its answer.
-func (s *Spreader) noteAll(except string, kind byte, number uint64, marks []mark) {
+// noteAll spares each peer the marks that it has shown or offered. On a thin path, warnings of those would crowd out its answer.
+func (s *Spreader) noteAll(except string, kind byte, number uint64, marks []mark, rest ...byte) {
 	for _, peer := range slices.Clone(s.peers) {
-		news := marks
+		news := minus(marks, s.summaries[peer])
 		for _, o := range s.offers {
 			if o.peer == peer {
 				news = minus(news, o.marks)
 			}
 		}
 		switch p := s.Peer(peer); {
-		case len(news) == 0 || peer == except || !p.Compares:
+		case len(news) == 0 || peer == except || !p.Compares || slices.Contains(s.silent, peer): // compare will tell that one
 		case kind == noteFetching && !p.Near:
 			s.Send(peer, note(noteWarning, number, news))
 		default:
-			s.Send(peer, note(kind, number, news))
+			s.Send(peer, append(note(kind, number, news), rest...))
 		}
 	}
 }
@@ -176,9 +188,9 @@ func (s *Spreader) warn(now time.Duration, kind byte, number uint64, from string
 
 // repeatWarnings tells a new neighbour of those in force. They keep their numbers, so new links prolong none.
 func (s *Spreader) repeatWarnings(peer string) {
-	for rest := slices.Sorted(maps.Keys(s.wants)); len(rest) > 0; {
+	for rest := minus(slices.Sorted(maps.Keys(s.wants)), s.summaries[peer]); len(rest) > 0; {
 		number := s.wants[rest[0]].warning
-		named := s.wanted(func(_ mark, w *want) bool { return w.warning == number })
+		named := s.wanted(func(m mark, w *want) bool { return w.warning == number && slices.Contains(rest, m) })
 		s.Send(peer, note(noteWarning, number, named))
 		rest = minus(rest, named)
 	}
@@ -266,6 +278,7 @@ func (s *Spreader) endOffers(brought *passage) {
 }
 
 func (s *Spreader) publish() {
+	s.findUnchanged()
 	s.awaited.Store(uint32(bucketsOf(slices.Collect(maps.Keys(s.wants)))))
 	if s.Changed != nil {
 		s.Changed()

@@ -58,7 +58,7 @@ func (s *Spreader) Start(saved *Table) {
 	s.table.Store(saved)
 	s.digest.update(new(Table), saved)
 	s.covered.add(s.digest.marks()...)
-	s.wants = map[mark]*want{}
+	s.wants, s.summaries = map[mark]*want{}, map[string][]mark{}
 }
 
 // Table may be called from any goroutine.
@@ -73,7 +73,6 @@ func (s *Spreader) LinkUp(peer string) {
 		if s.silent = append(without(s.silent, peer), peer); !s.Table().Empty() {
 			s.Send(peer, note(noteSummary, 0, s.digest.marks()))
 		}
-		s.repeatWarnings(peer)
 	} else if t := s.Table(); !t.Empty() {
 		s.Send(peer, t.Append(header(0)))
 	}
@@ -82,6 +81,7 @@ func (s *Spreader) LinkUp(peer string) {
 // LinkDown stops waiting for a peer, and forgets that it waits.
 func (s *Spreader) LinkDown(peer string) {
 	s.peers, s.silent = without(s.peers, peer), without(s.silent, peer)
+	delete(s.summaries, peer)
 	s.passing = slices.DeleteFunc(s.passing, func(p *passage) bool { return p.from == peer })
 	for _, p := range s.passing {
 		p.awaited = without(p.awaited, peer)
@@ -149,6 +149,7 @@ func (s *Spreader) pass(now time.Duration, offered *Table, p *passage) {
 		p.awaited = without(slices.Clone(s.peers), p.from)
 		s.tell(slices.Clone(p.awaited), p.id, changes, minus(s.digest.marks(), before))
 	}
+	s.lastOutlined = nil // a later link has not had it
 	s.endWants()
 	s.endOffers(p)
 	s.publish()

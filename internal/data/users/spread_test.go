@@ -194,3 +194,22 @@ func TestOnlyTheSideThatLacksUsersWaitsAndOnlyWhileTheyAreOnTheirWay(t *testing.
 	n.run(warnEvery)
 	n.expectAgreement()
 }
+
+func TestAUserThatHasNotChangedWaitsForNoOthers(t *testing.T) {
+	n := newNetwork(t, 1, "abcd", "")
+	n.link(true, "ab", "bc", "cd")
+	n.edit("a", 0, 200)
+	n.run(time.Second)
+	n.link(false, "bc")
+	n.edit("a", 100, 101)
+	n.run(time.Second)
+	n.bulkStuck = true
+	n.link(true, "bc")
+	n.run(time.Second)
+	d := n.nodes["d"]
+	for i := range 201 {
+		if name := fmt.Sprint("guest", i); (d.Awaited().Has(name) && !d.Unchanged().Has(name)) != (i >= 100) {
+			t.Errorf("%s waits: %v", name, i < 100)
+		}
+	}
+}

@@ -129,6 +129,9 @@ func (n *Node) Users() *users.Table { return n.users.Table() }
 // AwaitedUsers is users.Spreader.Awaited.
 func (n *Node) AwaitedUsers() users.Buckets { return n.users.Awaited() }
 
+// UnchangedUsers is users.Spreader.Unchanged.
+func (n *Node) UnchangedUsers() *users.Names { return n.users.Unchanged() }
+
 // UsersAsOf is the last time at which the node is known to have been in touch with its island, or really cut off. Any goroutine may call it.
 func (n *Node) UsersAsOf() time.Duration { return time.Duration(n.seeking.asOf.Load()) }
 

@@ -10,6 +10,8 @@
 
 **Tests.** `second_parity_test.go` in `disk`.
 
-**Cost.** 64 KiB for each file over that size, and 550 KiB more of margin on a disk under 256 MiB. A history from before gets its second parity at the first start after the level has risen.
+**Cost.** 64 KiB for each file over that size, and 550 KiB more of margin on a disk under 256 MiB. Until the level has risen, each start reads the whole history twice.
+
+**Second round.** A model-run tester of the fix found that an upgraded history got its second parity only at one more restart (`test/cases/disks/upgraded-history-has-one-parity.py`). It is now worked out at any level, and saved with the next checkpoint of format 7.
 
 **Left.** Three runs at one place; or two in a file of under 64 KiB, whose parity is one copy. No amount of redundancy covers every damage.

@@ -75,7 +75,7 @@ func (h *HistoryFile) takeParities(sum []byte, file io.ReaderAt, size int64) {
 		h.second = sum[parityBytes:]
 	case size == int64(len(h.parity)): // they are the same for one piece
 		h.second = secondParity(h.parity)
-	case h.folder.WritesNewest() && slices.Equal(h.parity, parityOf(file, size)):
+	case slices.Equal(h.parity, parityOf(file, size)): // the format may rise in this run
 		h.second = secondParityOf(file, size)
 	}
 }

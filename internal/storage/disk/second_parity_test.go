@@ -49,8 +49,11 @@ func TestAnyTwoRunsInTheHistoryAreRewritten(t *testing.T) {
 	for i, piece := range noise(random) {
 		if addBlock(t, h, blocks, piece); i == 2 { // an upgrade
 			var err error
-			h, err = newestOn(whole).OpenHistory(1, h.End(), 0, h.Parity())
+			folder := newestOn(whole)
+			folder.Newest.Store(false)
+			h, err = folder.OpenHistory(1, h.End(), 0, h.Parity())
 			must(t, err)
+			folder.Newest.Store(true)
 		}
 	}
 	for try := range 12 {

@@ -8,6 +8,8 @@
 
 **Fix.** If the last row has no line end, and ends in its key or value with no closing quote, a note names both. Such a row of a UTF-16 file is refused if its last two bytes could be plain text.
 
+A model-run tester of the fix found that a last accent or tab still passed (`test/cases/ops/import-saves-accents-added-to-utf16.py`). Whole characters are now judged.
+
 **Tests.** `TestALastCellThatMayBeCutIsNamed` and `TestPlainTextAddedToUTF16IsNotSaved`.
 
 **Cost.** A UTF-16 file that ends in kana, or in some Chinese characters, needs a last line end. The refusal says so.

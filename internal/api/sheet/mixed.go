@@ -23,18 +23,32 @@ func refusingUndecoded(each func(Row) error) func(Row) error {
 // An ending keeps the last bytes of a file, as they were before decoding.
 type ending []byte
 
+const endingBytes = 8
+
 func (e *ending) Write(b []byte) (int, error) {
-	*e = append(*e, b[max(0, len(b)-2):]...)
-	*e = (*e)[max(0, len(*e)-2):]
+	*e = append(*e, b[max(0, len(b)-endingBytes):]...)
+	*e = (*e)[max(0, len(*e)-endingBytes):]
 	return len(b), nil
+}
+
+// mayBePlain judges the characters that have the last two bytes, read as UTF-8.
+func (e ending) mayBePlain() bool {
+	for rest := e; len(rest) > max(0, len(e)-2); {
+		r, size := utf8.DecodeLastRune(rest)
+		rest = rest[:len(rest)-size]
+		isIndic := r == '\t' && len(rest) > 1 && rest[len(rest)-2] == '\t' // in whose UTF-16 every other byte is a tab
+		if r == utf8.RuneError || isIndic || r < ' ' && !strings.ContainsRune("\t\n\r", r) {
+			return false
+		}
+	}
+	return true
 }
 
 // refusingAppended catches plain text that was added to UTF-16. It decodes as Chinese and the like, with no line end.
 // Some true text of that kind cannot be told from it. Any other ends with bytes that no plain text has.
 func (e *ending) refusingAppended(each func(Row) error) func(Row) error {
 	return func(row Row) error {
-		isControl := func(r rune) bool { return r < ' ' && !strings.ContainsRune("\n\r", r) }
-		if row.unended && row.Problem == "" && utf8.Valid(*e) && !strings.ContainsFunc(string(*e), isControl) {
+		if row.unended && row.Problem == "" && e.mayBePlain() {
 			row.Problem = "it may end with bytes that are not in the file's encoding, as when a file is added to; if it is whole, add a line end"
 		}
 		return each(row)

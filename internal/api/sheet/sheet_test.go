@@ -127,7 +127,7 @@ func TestPlainTextAddedToUTF16IsNotSaved(t *testing.T) {
 			file, _ := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String("key,value\na," + text)
 			return file
 		}
-		for _, added := range []string{"50", "\nb,34\n", "\r\nb,34\r\n", "é", " more!"} {
+		for _, added := range []string{"50", "\nb,34\n", "\r\nb,34\r\n", "é", " more!", "\ndepots,café\n", "\nb\t2"} {
 			if got, err := read(encode("12")+added, Options{}); err == nil {
 				t.Errorf("%q gave %q", added, got)
 			}

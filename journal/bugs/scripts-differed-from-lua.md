@@ -18,7 +18,7 @@
 | `log10` | 930 | 0 |
 | Each of the other twelve | 246 to 1,761 | 0 to 14 |
 
-A model-run tester of the fix found that script after script then drew the same number (`test/cases/plain/scripts-draw-the-same-number.py`). Their seeds are consecutive, and that generator does not mix its seed. It is now mixed first.
+A model-run tester of the fix found that script after script then drew the same number (`test/cases/plain/scripts-draw-the-same-number.py`). Their seeds are consecutive, and that generator does not mix its seed. It is now mixed first. The same tester found that a missing function, such as `redis.set_repl`, and a write by `GEORADIUS … STORE` escaped the undoing (`test/cases/plain/script-that-only-redis-runs-keeps-half.py`). Both now count.
 
 **Tests.** `TestScriptsInARowDrawOtherNumbers`, `TestScriptsThatOnceDifferedFromRedis` and `TestWhatOnlyRedisHasLeavesNoScriptHalfDone`.
 

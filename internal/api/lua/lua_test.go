@@ -170,7 +170,7 @@ func TestScriptsThatOnceDifferedFromRedis(t *testing.T) {
 }
 
 func TestWhatOnlyRedisHasLeavesNoScriptHalfDone(t *testing.T) {
-	for source, undone := range map[string]bool{"cmsgpack.pack(1)": true, "local t = {} t[1] = t return t": true, "local function f() f() end f()": true,
+	for source, undone := range map[string]bool{"cmsgpack.pack(1)": true, "redis.set_repl(1)": true, "local t = {} t[1] = t return t": true, "local function f() f() end f()": true,
 		"pcall(function() return cmsgpack end)": false, "error('as in Redis')": false, "return mistyped": false} {
 		if reply, _ := compiled(t, source).Run(Env{Wrote: func() bool { return true }}, testSteps); undone != (reply == nil) {
 			t.Errorf("%s gave %q", source, reply)

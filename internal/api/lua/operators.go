@@ -138,6 +138,8 @@ func (m *machine) index(object, key value) value {
 			return v
 		} else if t.readOnly && t == globals() {
 			return m.ownGlobal(key)
+		} else if name, _ := key.(string); t.readOnly && slices.Contains(functionsOnlyInRedis, name) {
+			m.refused = true // a call of it fails
 		}
 		switch object = m.handler(t, "__index"); object.(type) {
 		case nil:
@@ -149,6 +151,9 @@ func (m *machine) index(object, key value) value {
 	m.fail("loop in gettable")
 	return nil
 }
+
+var functionsOnlyInRedis = strings.Fields(`acl_check_cmd set_repl breakpoint debug dump new
+	encode_keep_buffer encode_sparse_array encode_max_depth decode_max_depth encode_number_precision encode_invalid_numbers decode_invalid_numbers`)
 
 var onlyInRedis = strings.Fields("cmsgpack struct coroutine os load loadstring collectgarbage gcinfo")
 

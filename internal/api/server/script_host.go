@@ -137,7 +137,7 @@ func (h *scriptHost) command(script *order.ScriptCall, args [][]byte, apply func
 	}
 	var results []record.Result
 	if h.conn.fromUnix(tx.ops); len(tx.ops) > 0 {
-		h.applying, h.wrote = true, h.wrote || find(args[0]).kind == write
+		h.applying, h.wrote = true, h.wrote || tx.commands[0].cmd.kind == write
 		results, steps = apply(tx.ops)
 		h.applying = false
 	}

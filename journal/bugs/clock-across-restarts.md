@@ -20,3 +20,5 @@
 Another island writes the key half an hour after the cut. The site's write must win in the first run and lose in the second, and has the same stamp in both. A keeperless island with unset wall clocks is the same: it cannot know in which second since its last save it stopped. Refusing writes would black out every site that has a power cut in a split.
 
 The merge does reveal the error. But the stamp is part of a version that apps have read, so ranking it lower makes that version fall. Only a new write of the loser could mend the key, after the wrong winner had been served, and perhaps built on. I did not build that. The loser stays in the history.
+
+**Nor does a merge always reveal it.** In one run the site boots an hour ahead, writes, is off for a minute, and returns with its wall clocks put right. In another it is off for that minute first, and boots 59 minutes ahead. The write's stamp and the clock's lead at the merge are the same in both (`TestAMergeCannotTellWhenASiteWithWrongClocksWrote`). A write that another island made in that minute must win in the first, and lose in the second. Writing the loser again could so help only a site that has run from its write to the merge, and remains untried.

@@ -190,3 +190,32 @@ func TestAClockThatIsSetBackLowersNoVersion(t *testing.T) {
 		b.awaitValues("shared", "later", "earlier")
 	})
 }
+
+// Site b writes a minute later in one run than in the other. A merge sees the same stamp and the same clocks, so it cannot rank a write that another site made in between.
+func TestAMergeCannotTellWhenASiteWithWrongClocksWrote(t *testing.T) {
+	t.Parallel()
+	var seen [2][2]time.Duration // the stamp of b's write, from the cut; and its clock's lead as it returns
+	for run, offBefore := range []time.Duration{0, time.Minute} {
+		unjudged(t, twoPairs, idle(), func(b bench) {
+			b.Run(5 * time.Second)
+			b.cutOffB()
+			clock := func(id string) time.Duration {
+				now, _, _ := b.Machine(id).Node.Times(b.Machine(id).Clock())
+				return time.Duration(now) * ms
+			}
+			cut := clock("a-0")
+			b.switchOff("b")
+			b.Run(offBefore)
+			b.switchOn("b", time.Hour-offBefore)
+			b.set("b-1", "k", "from b")
+			seen[run][0] = clock("b-0") - cut
+			b.switchOff("b")
+			b.Run(time.Minute - offBefore)
+			b.switchOn("b", 0)
+			seen[run][1] = clock("b-0") - clock("a-0")
+		})
+	}
+	if (seen[0][0]-seen[1][0]).Abs() > 2*time.Second || (seen[0][1]-seen[1][1]).Abs() > 2*time.Second {
+		t.Errorf("the runs differ, so a merge could order their writes: %v", seen)
+	}
+}

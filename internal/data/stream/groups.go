@@ -267,7 +267,10 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 		to = a.id()
 	}
 	return func(s *stream) {
-		generation := s.nextGeneration(name)
+		var generation string
+		if isNew && !s.has(groupRow+name) { // in a merge that takes a round trip
+			generation = s.nextGeneration(name)
+		}
 		g := &group{name: name, rows: rowsOf(name, generation), generation: generation, rounds: []string{""}}
 		switch {
 		case !isNew:

@@ -42,6 +42,7 @@ type fetch struct {
 
 	done                               bool
 	firstAt, wantedAt, askedAt, doneAt time.Duration
+	took                               time.Duration // in the window, before askedAt
 }
 
 type fetches struct {
@@ -115,6 +116,7 @@ func (s *sequencer) stepFetches() {
 	}
 	fs.woken, fs.asking = false, slices.DeleteFunc(fs.asking, func(f *fetch) bool {
 		if wanted := fs.byKey[string(f.key)] == f; room <= 0 || !wanted {
+			f.pause(s.now)
 			return !wanted
 		}
 		f.askedAt = cmp.Or(f.askedAt, s.now)
@@ -125,10 +127,18 @@ func (s *sequencer) stepFetches() {
 		}
 		if room -= size; complete {
 			fs.usualBytes = (3*cmp.Or(fs.usualBytes, briefFetch) + size) / 4
-			fs.ready, fs.cooling = append(fs.ready, f), append(fs.cooling, cooling{size, s.now + min(s.now-f.askedAt, stateWait)})
+			f.pause(s.now)
+			fs.ready, fs.cooling = append(fs.ready, f), append(fs.cooling, cooling{size, s.now + min(f.took, stateWait)})
 		}
 		return complete
 	})
+}
+
+// pause takes f out of the window. If its wait for room counted as time taken, each wait would make the next ones longer.
+func (f *fetch) pause(now time.Duration) {
+	if f.askedAt != 0 {
+		f.took, f.askedAt = f.took+now-f.askedAt, 0
+	}
 }
 
 // wakeAt is when stepFetches may have more to ask.

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"atoll/internal/storage/disk"
 )
 
 // amidTraffic runs a mistake beside a busy mesh, which must not notice.
@@ -70,7 +72,7 @@ func TestAnotherFormatVersion(t *testing.T) {
 		file, err := os.ReadFile(path)
 		must(t, err)
 		payload := file[20:][:endian.LittleEndian.Uint32(file)]
-		payload[len("atoll")]++
+		payload[len("atoll")] = disk.Version + 1
 		endian.LittleEndian.PutUint32(file[4:], crc32.Checksum(payload, table))
 		endian.LittleEndian.PutUint32(file[16:], crc32.Checksum(file[:16], table))
 		must(t, os.WriteFile(path, file, 0o600))

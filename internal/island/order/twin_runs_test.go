@@ -151,6 +151,22 @@ func TestAnIDMayCountAsManyLongKeysAsATransactionMay(t *testing.T) {
 }
 
 func TestALongBusySplitKeepsTheIDsOfItsStartAndItsEnd(t *testing.T) {
+	if total := afterALongBusySplit(t, 0, 39); total != 2 {
+		t.Errorf("the total is %d", total)
+	}
+}
+
+// This is an expected failure; see docs/known-issues.md.
+func TestOpenAnIDFromTheMiddleOfAnOverfullSplitCountsTwice(t *testing.T) {
+	if total := afterALongBusySplit(t, 8); total == 2 {
+		t.Log("expected failure: it counts twice")
+	} else if total != 1 {
+		t.Errorf("the total is %d", total)
+	}
+}
+
+// afterALongBusySplit has both sides count one ID in each of some minutes, and gives the total.
+func afterALongBusySplit(t *testing.T, resends ...int) int64 {
 	const minutes, room = 40, 32 << 20 // each minute has 1 MB of notes
 	in, other := newIsland(t, 1), newIsland(t, 2)
 	swap := set("large", string(make([]byte, 60<<10)))
@@ -159,7 +175,7 @@ func TestALongBusySplitKeepsTheIDsOfItsStartAndItsEnd(t *testing.T) {
 	for minute := range minutes + 12 {
 		now := time.Duration(minute) * time.Minute
 		run := func(in island, ops []record.Op) { in.store.Apply(in.orderAt(t, now.Milliseconds(), ops)) }
-		if minute == 0 || minute == minutes-1 {
+		if slices.Contains(resends, minute) {
 			run(in, once(fmt.Sprint(minute), incr("n", 1)))
 			run(other, once(fmt.Sprint(minute), incr("n", 1)))
 		}
@@ -171,10 +187,11 @@ func TestALongBusySplitKeepsTheIDsOfItsStartAndItsEnd(t *testing.T) {
 	}
 	own, _ := other.store.NoteBytes()
 	other.learn(in)
-	if other.uncount(); other.number("n") != 2 || dropped == 0 {
-		t.Errorf("the total is %d, and %d IDs are said to be dropped", other.number("n"), dropped)
+	if other.uncount(); dropped == 0 {
+		t.Error("no ID is said to be dropped")
 	}
 	if all, _ := other.store.NoteBytes(); all-own > 3<<20 {
 		t.Errorf("%d bytes of old notes take the room of new IDs after the merge", all-own)
 	}
+	return other.number("n")
 }

@@ -411,6 +411,8 @@ By the name of the file.
 - [Idle connections took the files that the disk needed](bugs/open-files.md)
 - [The last open seeds](bugs/open-seeds.md)
 - [The order of merging decided an expiry](bugs/order-of-merging-decided-an-expiry.md)
+- [An expired member became a conflict at its key's next `DEL` (partly open)](bugs/expired-member-became-a-rival.md)
+- [An uncertain write outlived its session's `DEL` beside a third site's hash (partly open)](bugs/third-sites-hash-dropped-a-doubted-delete.md)
 - [Outgrown hubs took the standby, and stopped new keys](bugs/outgrown-hubs.md)
 - [An outgrown keeper with only caches for neighbours served nothing](bugs/outgrown-keeper-among-caches.md)
 - [Keepers that the store had outgrown dropped a loser with their copies](bugs/outgrown-keepers-dropped-a-loser.md)

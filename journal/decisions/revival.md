@@ -34,5 +34,5 @@ A host's whole work on one write, in µs, from two alternating runs on a busy ma
 
 These were taken up later: see [the order](../bugs/third-collection-undid-an-expiry.md) and [the counts](windows.md).
 
-- Two sides may each create a collection, and only one give it a deadline. Its members end if that end is logged before the merge, and otherwise get the other's longer life. So the order of three islands' meetings can still decide what has expired. It can also decide which edits of a hash lose to a `DEL` that follows an uncertain write. About 1 in 50 random histories differed in these ways.
+- Two sides may each create a collection, and only one give it a deadline. Its members end if that end is logged before the merge, and otherwise get the other's longer life. Beside a `DEL` or another type, [the order of three islands' meetings](../bugs/third-sites-hash-dropped-a-doubted-delete.md) can still matter.
 - Counts that two sides begin after different deadlines have different eras, and do not add up. Folding the running eras was reasoned out and not built: a version would fall when one of them ended.

@@ -175,6 +175,21 @@ func TestACounterThatHasGrownSinceItsBackupIsNotListedAgain(t *testing.T) {
 	}
 }
 
+// The third site's increment has replaced the write by which the backup's counter would be known.
+func TestOpenADismissedCounterThatAThirdSiteCountedOnIsListedAgain(t *testing.T) {
+	at := func(origin frontier.Origin) Write {
+		return Write{frontier.Dot{Origin: origin, Seq: 1}, 100 + int64(origin), Writer(origin)}
+	}
+	set, _, _ := State{}.Apply(Op{Kind: Set, Value: []byte("50")}, at(1))
+	counter, _, _ := State{}.Apply(Op{Kind: Incr, Delta: 3}, at(2))
+	grown, _, _ := counter.Apply(Op{Kind: Incr, Delta: 4}, at(3))
+	backup, merged := Join(set, counter).Conflicts(nil)[0], Join(set, grown)
+	_, dismissal, _ := merged.Dismiss(nil, merged.Conflicts(nil)[0].Version, at(4))
+	if _, _, status := adopt(t, merged, []Sibling{dismissal}, backup, at(5)); status != Applied {
+		t.Error("it is skipped: this bug is mended, so take it off the known issues")
+	}
+}
+
 func TestAConflictIsAdoptedFromAMeshWhoseClockWasSetBack(t *testing.T) {
 	const version = "0000000000000009-0000000000000001-0000000000000001-0000000000000000"
 	op, ok := AdoptOp(nil, Conflict{Stamp: 4, Version: version, Value: []byte("v")})

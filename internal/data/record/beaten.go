@@ -35,13 +35,23 @@ func (s State) MayDropBeaten(op *Op) bool {
 }
 
 // beatUpTo is for a delete that beats all adds before a stamp. Those that have expired already must not become conflicts by that.
-func (e *extent) beatUpTo(stamp int64) {
+func (e *extent) beatUpTo(stamp int64, mayRevive bool) {
 	switch {
 	case stamp <= e.deletedAt:
 	case e.revives:
 		e.deletedAt, e.predating = stamp, e.expired
 	default:
-		e.deletedAt, e.deleted, e.expired = stamp, e.deleted.Union(e.expired), nil
+		e.deletedAt, e.deleted, e.expired, e.revives = stamp, e.deleted.Union(e.expired), nil, mayRevive
+	}
+}
+
+// takeDelete has the winning head a, with the extent e, beat all that a lesser head's delete does. It must even if that head loses.
+func (a *base) takeDelete(e *extent, lesser *base, own *extent) {
+	if !own.revives || own.deletedAt == 0 || lesser.kind != a.kind || !lesser.empty {
+		return
+	}
+	if e.join(extent{revives: true, deletedAt: own.deletedAt, predating: own.predating}); a.kind == TypeStream {
+		a.raisePin(min(own.deletedAt, lesser.pinned().rank), 0)
 	}
 }
 

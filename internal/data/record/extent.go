@@ -15,7 +15,7 @@ type extent struct {
 	deletedAt              int64             // a hash's earlier bases, or a set's earlier rows, have lost to a delete: a string's, or one that followed an uncertain write
 	tends                  frontier.Frontier // the write that a chore has added its rows to; see tended.go
 
-	// revives says that the key has ended at feature level 2; see revival.go. Only then are there these two sets of expired records.
+	// revives says that the key has ended, or was deleted after a doubt, at feature level 2; see revival.go. Only then are there these two sets of expired records.
 	revives   bool
 	predating frontier.Frontier // had expired before the delete of deletedAt, and so have not lost to it
 	lapsed    frontier.Frontier // may have ended before their time, and so are conflicts

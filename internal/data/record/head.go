@@ -44,7 +44,7 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 	for i := 1; i < len(groups); i++ {
 		other := &groups[i]
 		own, deadline := other.extent(), other.deadline()
-		if own.outlives(e.deleted) {
+		if first.base.takeDelete(&e, &other.base, &own); own.outlives(e.deleted) {
 			ofChores = ofChores.Union(own.live)
 			continue
 		} else if e.hasEndedUnder(&own) {
@@ -223,7 +223,7 @@ func (s State) clear(op *Op, winner, next *Sibling) frontier.Frontier {
 	e := s.extended(winner.extent(), next.Dot)
 	if e.deleted, e.live = e.deleted.Union(e.live), nil; op.Kind != Set {
 		next.life = nil
-		e.beatUpTo(min(op.Floor, next.base.stamp))
+		e.beatUpTo(min(op.Floor, next.base.stamp), op.Pins)
 		if next.base.begin(winner.base.kind, e, true); op.Pins && winner.base.kind == TypeStream {
 			next.base.raisePin(e.deletedAt, 0)
 		}

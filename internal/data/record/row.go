@@ -170,7 +170,10 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	beaten := func(a *Sibling) bool {
 		return h.beats(t, a) || !h.deleted.Has(a.Dot) && (h.lapsed.Has(a.Dot) || h.Contested && !h.expired.Has(a.Dot))
 	}
-	lost = hidden.only(func(a *Sibling) bool { return !beaten(a) || h.lapsed.Has(a.Dot) }).withoutNeedless(t).Losing()
+	for _, deleted := range []bool{false, true} { // a write that has expired is no rival of one that was deleted
+		rivals := hidden.only(func(a *Sibling) bool { return h.deleted.Has(a.Dot) == deleted && (!beaten(a) || h.lapsed.Has(a.Dot)) })
+		lost = append(lost, rivals.withoutNeedless(t).Losing()...)
+	}
 	lost = slices.DeleteFunc(lost, func(a Sibling) bool { return beaten(&a) && a.exists() })
 	lost = append(lost, hidden.only(func(a *Sibling) bool { return beaten(a) && a.exists() }).siblings...)
 	for i, a := range lost {

@@ -75,17 +75,37 @@ func TestGroupsMergeByTheOrderOfTheirCommands(t *testing.T) {
 	}
 }
 
+// backUpFirst gives the ops that restore the oldest entry.
+func (s logSite) backUpFirst() []record.Op {
+	index, _, _ := s.store.Members(mergedKey)
+	row := record.AppendRowKey(nil, record.TypeStream, mergedKey, slices.Min(slices.Collect(maps.Keys(maps.Collect(index.From(""))))))
+	saved, _ := s.store.Get(nil, row)
+	return []record.Op{record.OpenOp(record.TypeStream, mergedKey, 1), {Kind: record.Fill, Key: row, Value: saved}}
+}
+
+// A group's place in a run does not say which of the entries before it were trimmed unread.
+func TestOpenAGroupMissesARestoredEntryThatItNeverHad(t *testing.T) {
+	s := newLogSites(1)[0]
+	s.write("XADD k * n 1")
+	restore := s.backUpFirst()
+	for _, command := range []string{"XGROUP CREATE k g 0", "XADD k MAXLEN 1 * n 2", "XREADGROUP GROUP g old STREAMS k >"} {
+		s.write("%s", command)
+	}
+	s.do(restore...)
+	if got := s.describeGroup(); len(s.entries()) != 2 || got != "1 pending, 1 consumers, 0 new, 0 lost" {
+		t.Errorf("%s, of %v: if 1 is new, this bug is mended, so take it off the known issues", got, s.entries())
+	}
+}
+
 func TestARestoredEntryBeatsAnEarlierTrim(t *testing.T) {
 	sites := newLogSites(2)
 	north, south := sites[0], sites[1]
 	north.write("XADD k * n 1")
 	south.merge(north.site)
-	index, _, _ := north.store.Members(mergedKey)
-	row := record.AppendRowKey(nil, record.TypeStream, mergedKey, slices.Min(slices.Collect(maps.Keys(maps.Collect(index.From(""))))))
-	saved, _ := north.store.Get(nil, row)
+	restore := north.backUpFirst()
 	north.write("XTRIM k MAXLEN 0")
 	south.write("XTRIM k MAXLEN 0")
-	north.do(record.OpenOp(record.TypeStream, mergedKey, 1), record.Op{Kind: record.Fill, Key: row, Value: saved})
+	north.do(restore...)
 	if south.merge(north.site); len(south.entries()) != 1 {
 		t.Errorf("the stream has %v", south.entries())
 	}

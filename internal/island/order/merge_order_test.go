@@ -68,3 +68,11 @@ func TestOpenARemovalFromADeletedSetTakesTheNewOnesDeadline(t *testing.T) {
 		t.Errorf("it shows %d: if that is 4, this bug is mended, so take it off the known issues", shown)
 	}
 }
+
+// The set's head ranks by its first add.
+func TestOpenADeletedStringBeatsALaterAddToAnEarlierSet(t *testing.T) {
+	x, _ := tell(strings.Split("a put set; b put string; b DEL; a put set; a meets b", ";"))
+	if listed := x.sites["a"].listed; listed != 1+2 {
+		t.Errorf("it lists %d: if that is 1, this bug is mended, so take it off the known issues", listed)
+	}
+}

@@ -24,8 +24,11 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
         hq("SET", "beds", "old")
         time.sleep(1)
         m.fault(do="link", name="radio", up=False)
-        if hq("SET", "beds", "new") != "OK":
-            raise SetupError("the write failed")
+        hq.send(("SET", "beds", "new"))  # Its OK waits for the far site, and the break would become a split meanwhile.
+        near, end = m.conn("hq-0"), time.monotonic() + 0.4
+        while near("GET", "beds") != "new":
+            if time.monotonic() > end:
+                raise SetupError("the write was not saved in time")
         replaced, worst, line = time.monotonic(), -10_000, ""
         while time.monotonic() - replaced < 1.4:
             far("GET", "beds")
@@ -34,6 +37,8 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
             if value == "old" and least - age > worst:
                 worst, line = least - age, f"PEEK gave an age of {age} ms for a value that was replaced {least} ms before"
             time.sleep(0.05)
+        if hq.reply() != "OK":
+            raise SetupError("the write failed")
         if not line:
             raise SetupError("the old value was never shown")
         return worst > 200, line

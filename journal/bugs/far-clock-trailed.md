@@ -13,3 +13,5 @@
 **Cost.** None in bytes. If the way up is the slower one, a node is ahead by half the difference. No node can measure that without a shared clock.
 
 **What failed.** With the addition alone, a path that fell from 600 to 20 ms left the site 105 ms ahead, since the route's figure lags. Nothing is now added for 1.3 s after readings have begun to come sooner.
+
+At first every node added its way. `TestLeavesHearOfEachOtherOnceASecond` (seed 1) and `TestTheBestNodeTakesNoIslandOverAThinLink` (seed 2, 27 late writes) then failed, and passed without it. Other stamps may only have reshuffled the simulator's losses, but that was not traced. The fix is undone for round trips under 100 ms, so such a node still trails by up to 50 ms.

@@ -7,6 +7,9 @@ import (
 	"atoll/internal/mesh/link"
 )
 
+// Under farTrip a node adds nothing, and so is never ahead of its host. See journal/bugs/far-clock-trailed.md.
+const farTrip = 100 * time.Millisecond
+
 // A way is what a clock adds to its host's readings for the time that they took to come. That is half of
 // a round trip, which is only a guess: the two directions may differ.
 type way struct {
@@ -26,7 +29,7 @@ func (c *Clock) FollowProof(now time.Duration, p Proof, roundTrip time.Duration)
 		}
 		sure = max(sure, w.sure-1)
 	}
-	if now >= w.steadyAt {
+	if now >= w.steadyAt && trip >= farTrip.Milliseconds() {
 		host.Time += trip / 2
 	}
 	own, better = c.Follow(now, host)

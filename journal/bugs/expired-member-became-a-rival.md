@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** A second expiry still does it, since a head has one set of expired records: `TestOpenMembersThatExpiredInTurnBecomeRivals`.
+**Left.** A second expiry still does it, since a head has one set of expired records: `TestOpenAnExpiredMemberBecomesAConflictAtTheNextExpiry`.

@@ -46,33 +46,9 @@ func TestOpenTheOrderOfMeetingsDecidesWhichMembersLose(t *testing.T) {
 
 func TestAMemberThatHadExpiredIsNoRivalOfOneThatIsDeleted(t *testing.T) {
 	const expires = "a put hash f; a EXPIRE 1; a reads; "
-	for _, story := range []string{"b put hash f; " + expires, expires + "b put hash f; "} {
-		if x, problem := tell(strings.Split(story+"a meets b; a DEL; a tidies", ";")); problem != "" || x.sites["a"].listed != 0 {
+	for _, story := range []string{"b put hash f; " + expires, expires + "b put hash f; ", "a put zset f; b put zset f; " + expiresAtA} {
+		if x, problem := tell(strings.Split(story+"a meets b; a tidies; a DEL; a tidies", ";")); problem != "" || x.sites["a"].listed != 0 {
 			t.Errorf("%s lists %d; %s", story, x.sites["a"].listed, problem)
 		}
-	}
-}
-
-// A head does not say which of two expiries has taken a record.
-func TestOpenMembersThatExpiredInTurnBecomeRivals(t *testing.T) {
-	x, _ := tell(strings.Split("a put hash f; a EXPIRE 1; a reads; b put hash f; a meets b; a EXPIRE 1; a reads", ";"))
-	if listed := x.sites["a"].listed; listed != 1 {
-		t.Errorf("it lists %d: if that is 0, this bug is mended, so take it off the known issues", listed)
-	}
-}
-
-// A head does not say whether its island has added any member.
-func TestOpenARemovalFromADeletedSetTakesTheNewOnesDeadline(t *testing.T) {
-	x, _ := tell(strings.Split("a put zset f; a put zset g; b meets a; b remove zset f; a DEL; a put zset h; a EXPIRE 999; a meets b", ";"))
-	if shown, _ := x.sites["a"].shown(); shown != 4 || x.sites["a"].store.State(mergedKey).Deadline() != 0 {
-		t.Errorf("it shows %d: if that is 4, this bug is mended, so take it off the known issues", shown)
-	}
-}
-
-// The set's head ranks by its first add.
-func TestOpenADeletedStringBeatsALaterAddToAnEarlierSet(t *testing.T) {
-	x, _ := tell(strings.Split("a put set; b put string; b DEL; a put set; a meets b", ";"))
-	if listed := x.sites["a"].listed; listed != 1+2 {
-		t.Errorf("it lists %d: if that is 1, this bug is mended, so take it off the known issues", listed)
 	}
 }

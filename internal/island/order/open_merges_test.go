@@ -32,8 +32,8 @@ func TestOpenARemovalTakesTheDeadlineOffASetThatWasMadeAnew(t *testing.T) {
 	}
 }
 
-func TestOpenAnExpiredMemberBecomesAConflictAtTheNextDel(t *testing.T) {
-	if a, _ := afterTale(t, "a put zset f; b put zset f; "+expiresAtA+"a meets b; a tidies; a DEL"); a.listed != 1 {
+func TestOpenAnExpiredMemberBecomesAConflictAtTheNextExpiry(t *testing.T) {
+	if a, _ := afterTale(t, "a put zset f; b put zset f; "+expiresAtA+"a meets b; a tidies; a EXPIRE 1; a reads"); a.listed != 1 {
 		t.Errorf("it lists %d: if that is 0, %s", a.listed, ifMended)
 	}
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestCountsThatBeganAfterDifferentDeadlinesAddUp`, and the case `core/counts-after-two-expiries-do-not-add-up`. `TestEveryIncrementOfALimiterIsAccountedFor` runs random histories.
 
-**Cost.** It needs feature level 2. A counter that has expired before takes about 5 more bytes for each of up to five origins, and one more allocation each time that its state is read.
+**Cost.** It needs feature level 2. A counter that has expired before takes about 5 more bytes for each of up to five origins, and one more allocation each time that its state is read. A host's whole work on one such `INCR`, alone in its batch, took 4.1 to 4.3 µs before and 4.6 to 5.6 after, in three runs on a shared machine.

@@ -16,4 +16,4 @@
 
 **Test.** `TestAReaderGetsOneWritersEntriesInOrderThroughMerges`, and the case `record/follower-gets-one-writers-entries-swapped`.
 
-**Cost.** It needs feature level 2. While a merge brings entries of a stream, the host's side's `XREAD` now waits too, and then gets second IDs. Groups go on.
+**Cost.** It needs feature level 2. While a merge brings entries of a stream, the host's side's `XREAD` now waits too, and then gets second IDs. Groups go on. Until the host's next look at a stream whose runs have changed, an `XADD` with an exact trim reads the graph: 59 to 70 µs for 49 to 58, in three runs on a shared machine.

@@ -269,6 +269,7 @@ By the name of the file.
 - [A new subscriber was told `stale` on a healthy node](bugs/false-stale-after-idle.md)
 - [A cache over eight hops from a keeper refused everything](bugs/far-cache.md)
 - [A write failed in a rolling upgrade, or at a heal](bugs/circled-write-was-refused.md)
+- [A write seemed to be saved without a sync: refuted](bugs/simulator-missed-a-synced-batch.md)
 - [Flapping on a long path stopped a side for over 5 s](bugs/far-flapping.md)
 - [A floor over a minute ahead was ignored, and a guessed clock made floors](bugs/far-floors.md)
 - [Two early records of a returning site paused another site's reads](bugs/fetched-records-paused-reads.md)

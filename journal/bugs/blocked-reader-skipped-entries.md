@@ -9,3 +9,5 @@
 **Fix.** It gets the refusal if no keeper can serve it, or if its first try is refused while it has `$` or `+` for its place. So a reader that starts from `$` in a merge can now get `STALE`.
 
 **Test.** `TestAReaderWithNoPlaceYetDoesNotWaitOutAGap` and `TestABlockedReaderIsToldThatNoKeeperIsInReach`.
+
+**Cost.** That `STALE`.

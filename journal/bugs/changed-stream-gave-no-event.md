@@ -9,3 +9,5 @@
 **Fix.** Between `stale` and `fresh` those two are sent as `xadd`.
 
 **Test.** `TestAfterAGapEveryKindOfChangeGivesAnEvent` tries every kind of event.
+
+**Cost.** More events after a gap.

@@ -9,3 +9,5 @@
 **Fix.** While sides meet, such records count from the last moment at which the node knew of all records. They are later than that, or from across a real split.
 
 **Test.** `TestReadsGoOnWhileThreeIslandsMergeOverThinLinks`.
+
+**Cost.** None known.

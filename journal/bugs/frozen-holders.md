@@ -33,5 +33,6 @@ touch the keys of 47% of all reads (computed from its Zipf weights, as if all si
 **Tests.** `TestASiteThatFreezesJustAfterAnOKLeavesItsWriteWithTheOthers` and `TestAWriteOutlastsTheLossOfTheHostsSiteJustAfterItsOK` fail without it. The case now holds.
 
 **Cost.** One round trip to the nearest other site, and at most 0.8 s, for the writes of the host's site only. In the simulator, with 30 ms syncs and a radio of 100 ms, a write on the host went from about 57 to 161 ms.
+On `tidewater`, alternately with 0.4.0, the calm median at the host's site was 93, 134 and 88 ms, against 104, 81 and 95. The runs with 134 and 104 had a busy machine, so the cost there is within the noise. All three runs kept every promise.
 
 **Left.** Every other site is behind a thin or full link (`test/cases/fresh-reads/frozen-holders-behind-a-thin-link.py`). The decision has the attempt that failed.

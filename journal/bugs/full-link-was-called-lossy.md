@@ -9,3 +9,5 @@
 **Fix.** It also counts if the path was found full in the last minute, and loses under half as much when it has no queue. A survey's report says so in a new last field. All of 60 seeds then passed.
 
 **Test.** `TestTheStatusNamesAFullLinkAndTheSiteBehindIt`.
+
+**Cost.** One more field in a survey's report.

@@ -9,3 +9,5 @@
 **Fix.** It counts only if it would take effect. **Test.** `TestAFullStoreAnswersASetThatLeavesACollectionAlone`.
 
 **Left.** One that does replace a larger collection is still refused. A `DEL` of it works.
+
+**Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** `Follow` turns it into an ID once.
 
 **Test.** `TestFollowFromNowKeepsItsPlaceBeforeTheFirstEntry`.
+
+**Cost.** One look-up as it starts.

@@ -9,3 +9,5 @@
 **Fix.** Each read of the socket renews it.
 
 **Test.** `TestAReplyThatKeepsComingIsNoSilence`.
+
+**Cost.** A deadline is set for each read of the socket. Not measured.

@@ -9,3 +9,5 @@
 **Fix.** A job with an ID names that epoch too. The other option was to have every ID wait for the other side's list of keys. It was not built, since it would hold up all of the Go client's increments in a slow merge. A repeat through the other side can so still run again, as [the manual](../../docs/retries.md) says.
 
 **Test.** `TestAnIDFollowsAllThatItsNodesEpochHasSaved`.
+
+**Cost.** A few bytes in each job with an ID. Not measured.

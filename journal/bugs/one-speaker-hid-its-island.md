@@ -9,3 +9,5 @@
 **Fix.** The turn goes round a ring of the nodes' boot numbers, and a node that has heard a stranger goes first. An island still sends about one beacon in 2 s. So if only one pair of two large islands is in range, they meet after about 2 s for each node of the smaller.
 
 **Test.** `TestIslandsMeetByAnyPairThatIsInRange`.
+
+**Cost.** No more beacons than before.

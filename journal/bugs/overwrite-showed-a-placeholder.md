@@ -9,3 +9,5 @@
 **Fix.** `ATOLL.LOAD` takes the key's version, and then does all three steps in one request, or none. That also replaces the lock that kept the tool's own batches apart. The node that the tool talks to must have this release.
 
 **Test.** `TestAnOverwriteOfAnotherTypeIsOneWrite`.
+
+**Cost.** The tool needs an upgraded node.

@@ -9,3 +9,5 @@
 **Fix.** The stand-in needs no rights.
 
 **Test.** `TestALimitedUsersPipelineAnswersAsSingleCommandsDo`.
+
+**Cost.** None known.

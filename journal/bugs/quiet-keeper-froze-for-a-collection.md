@@ -9,3 +9,5 @@
 **Fix.** Another goroutine makes the call.
 
 **Test.** `TestTheLoopDoesNotWaitForAChangeOfThreads`.
+
+**Cost.** None known.

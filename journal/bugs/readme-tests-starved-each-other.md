@@ -9,3 +9,5 @@
 **Fix.** Packages in real time take turns, and those in virtual time take only idle processors (`test/testpace`). The simulator's slow scripts also run side by side now, since the package took 568 s of its 600. No test's limits changed.
 
 **Test.** The command itself. CI runs it. With every package at once, the simulator took 447 s of its 600.
+
+**Cost.** None in the product.

@@ -9,3 +9,5 @@
 **Fix.** It announces no take or put whose ID has run. That is one more look at the notes, for IDs of stock commands only.
 
 **Test.** `TestARepeatedTakeLeavesItsUnitsToTheNextInItsRequest`.
+
+**Cost.** That look. Not measured.

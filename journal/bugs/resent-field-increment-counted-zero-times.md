@@ -9,3 +9,5 @@
 **Fix.** A run is a twin only if its collection's head shows its record, or a later write that counted on from it. The first fix lacked that second part, and a model-run tester of it made 10 and 1 end as 21 (`TestADeletedRunIsATwinIfAThirdIslandCountedOnFromIt`).
 
 **Test.** `TestARunThatLostWithItsHashIsNoTwin`.
+
+**Cost.** A look at the head while twins are sought. Not measured.

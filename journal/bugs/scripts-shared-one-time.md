@@ -9,3 +9,5 @@
 **Fix.** Each reply is at least a microsecond after the last one of that node's commands, or of that host's scripts.
 
 **Test.** `TestTimeNeverGivesOneMomentTwice`.
+
+**Cost.** `TIME` runs ahead while it is asked over once a microsecond.

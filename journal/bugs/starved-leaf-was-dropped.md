@@ -9,3 +9,5 @@
 **Fix.** It is twice that. Of 32 runs, 2 dropped a leaf before and none after, which is too few to prove much. A dead leaf stays in the view longer, but only while others take over 0.4 s to answer.
 
 **Test.** `TestLoadThatAllNodesShareChangesNoMemberHostOrRole`.
+
+**Cost.** That longer stay.

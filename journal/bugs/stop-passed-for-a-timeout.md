@@ -9,3 +9,5 @@
 **Fix.** It gives `STALE`, or `TRYAGAIN` for a group's read.
 
 **Test.** `TestAStopIsNoTimeoutToABlockedReader`.
+
+**Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** Each call is marked instead, and ends its mark however it is answered.
 
 **Test.** `TestALimitedUsersPipelineAnswersAsSingleCommandsDo`.
+
+**Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** Such a connection gets a handshake of its own, and then the refusal. Sixteen may wait for that, and any more are just closed.
 
 **Test.** `TestAConnectionPastTheLimitIsRefusedInsideTLS`.
+
+**Cost.** Up to sixteen handshakes past the limit.

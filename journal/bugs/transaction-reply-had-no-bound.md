@@ -9,3 +9,5 @@
 **Fix.** One loop words every transaction's reply. Commands with no key share 512 KiB there. Each one after that gets an error in its place, and does not run. The other commands have taken effect by then, so they keep their answers.
 
 **Test.** `TestCommandsWithNoKeyCountTowardsATransactionsReply`.
+
+**Cost.** Those errors, past 512 KiB.

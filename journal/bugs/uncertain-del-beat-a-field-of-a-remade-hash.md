@@ -11,3 +11,5 @@
 **Test.** `TestAWriteAfterADoubtMergesWithOthersAsUsual`.
 
 **Left.** The new head does not say when the delete was. So the field also survives another app's later `DEL`, if the hash is made again before the merge, as in 0.4.0.
+
+**Cost.** A larger pin. Not measured.

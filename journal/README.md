@@ -497,6 +497,7 @@ By the name of the file.
 - [A restart in a split forgot a gap](bugs/restart-forgot-a-gap.md)
 - [A paused virtual machine serves on its old proof](bugs/paused-virtual-machine.md)
 - [A node that crashed went back on its last 2 s](bugs/crash-forgot-what-was-shown.md)
+- [A restarted cache refused while its last keeper stayed off](bugs/cache-waited-for-its-last-keeper.md)
 - [A revoked administrator kept its connection](bugs/revoked-admin-stayed-connected.md)
 - [Nodes too small for the store stopped new keys, or their own reads](bugs/room-small-nodes.md)
 - [A rough trim was refused for good](bugs/rough-trim-was-refused-for-good.md)

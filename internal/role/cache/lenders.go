@@ -4,12 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
+	"atoll/internal/island/fresh"
 )
 
 // A bequest is saved up to 2 s after what it covers was shown. So the node saves a bound ahead of that: its
 // lenders, the keepers whose copies it may show. Its disk also names its epoch. After a crash it serves its own
-// apps only once it has met all those lenders, or that epoch's host or standby.
+// apps only once it has met all those lenders, or that epoch's host or standby. While it shows nothing new, the
+// bequest is exact and it names no lender, so any keeper that has those records will do.
 
 // anyLender stands for the copies that a source passes jobs on to. It is never met.
 const anyLender = ""
@@ -20,6 +23,11 @@ type lenders struct {
 	// LeadsSaved is the same for all that FarLeads has counted.
 	LeadsSaved func() bool
 	farLeads   uint64
+	// Bequeathed gives the records of the bequest that the disk surely has.
+	Bequeathed func() frontier.Frontier
+
+	lastSeen frontier.Frontier // at the last ForgetLenders
+	newsAt   time.Duration     // when that had last grown, or results were waiting
 
 	used     []string // since the last ForgetLenders
 	withheld []withheld
@@ -54,17 +62,31 @@ func (l *lenders) use(lender string) {
 // mayShow reports whether the results in a message could be shown now.
 func (l *lenders) mayShow(w withheld) bool {
 	w.from.lender = w.lender()
+	if len(l.used)+len(l.withheld) == 0 && l.Bequeathed != nil && w.within(l.Bequeathed()) {
+		return true
+	}
 	l.use(w.from.lender)
 	return l.Lent == nil || l.Lent(w.from.lender)
+}
+
+// within reports whether the results come from a copy that has only those records. No earlier message may be waiting.
+func (w withheld) within(records frontier.Frontier) bool {
+	r := wire.NewReader(w.body)
+	partial, p := r.Bool(), w.from.position.next(r)
+	return !partial && p.lasting && records.Covers(p.seen)
 }
 
 // Lenders lists those that the disk must name, and gives a copy.
 func (f *Front) Lenders() []string { return slices.Clone(f.used) }
 
-// ForgetLenders keeps only those in use. The caller must save Shown with that.
-func (f *Front) ForgetLenders() {
+// ForgetLenders keeps only those in use that have lately had news. The caller must save Shown with that.
+func (f *Front) ForgetLenders(now time.Duration) {
+	if seen := *f.seen.Load(); f.Withholds() || !slices.Equal(seen, f.lastSeen) {
+		f.lastSeen, f.newsAt = seen, now
+	}
 	f.used = slices.DeleteFunc(f.used, func(lender string) bool {
-		return !(f.Remote() && lender == f.keeper.lender) && len(f.withheld) == 0
+		inUse := f.Remote() && lender == f.keeper.lender && (lender == anyLender || now-f.newsAt < fresh.MaxAge)
+		return !inUse && !f.Withholds()
 	})
 }
 

@@ -4,15 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 	"atoll/internal/mesh/view"
 )
 
 // lenders is the node's part in cache/lenders.go.
 type lenders struct {
-	unmet                   []loans // of earlier runs
-	saving, saved           loans   // of this run: as in the last meta, and what the disk surely has of that
-	savingLeads, savedLeads uint64  // the same for Front.FarLeads
+	unmet                   []loans           // of earlier runs
+	saving, saved           loans             // of this run: as in the last meta, and what the disk surely has of that
+	savingLeads, savedLeads uint64            // the same for Front.FarLeads
+	bequeathed              frontier.Frontier // by the last meta that is known to be saved
 	startedAt               time.Duration
 }
 
@@ -32,12 +34,17 @@ func (n *Node) leadsSaved() bool {
 	return n.savedLenders().savedLeads == n.front.FarLeads() || n.cannotSave()
 }
 
+// bequeathed is Front.Bequeathed. A crash leaves either the last meta or one that is being saved.
+func (n *Node) bequeathed() frontier.Frontier {
+	return n.savedLenders().bequeathed.Intersect(n.meta.bequest.Records)
+}
+
 func (n *Node) cannotSave() bool { return !n.replica.Healthy() || n.health.DiskStalled() }
 
 func (n *Node) savedLenders() *lenders {
 	l := &n.lenders
 	if n.replica.MetaSaved() {
-		l.saved, l.savedLeads = l.saving, l.savingLeads
+		l.saved, l.savedLeads, l.bequeathed = l.saving, l.savingLeads, n.meta.bequest.Records
 	}
 	return l
 }

@@ -244,7 +244,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
 		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock,
 		Answer: n.feed.Answer, TellBelow: n.tellBelow, Level: n.Level})
-	n.front.Lent, n.front.LeadsSaved, n.lenders.startedAt = n.lent, n.leadsSaved, now
+	n.front.Lent, n.front.LeadsSaved, n.front.Bequeathed, n.lenders.startedAt = n.lent, n.leadsSaved, n.bequeathed, now
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
 	n.holder = stock.Holder{Node: n.cfg.ID, Boot: n.boot, SendUp: n.sendUp, HasStock: func() bool { return n.replica.Store().HasStock() }}

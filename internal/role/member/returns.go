@@ -133,7 +133,7 @@ func (n *Node) bequest(now time.Duration) cache.Bequest {
 		n.returns.savedAt = now
 	}
 	if partial == nil {
-		n.front.ForgetLenders()
+		n.front.ForgetLenders(now)
 	}
 	return next
 }

@@ -94,6 +94,7 @@ func (c *conn) stream() {
 	}
 	for until := c.server.backend.Now() + briefBurst; c.watcher != nil && !c.ended && c.sock.unsent() == 0; {
 		if len(c.out.Buf) >= smallShareBytes || c.server.backend.Now() > until { // its client's commands get a turn
+			c.pacing.backlog = c.pacing.backlog || c.watcher.HasUnread()
 			c.sock.wake()
 			return
 		}

@@ -40,6 +40,7 @@ func (c *conn) holdsStream() bool {
 
 // caughtUp follows the last update that was waiting.
 func (c *conn) caughtUp() {
+	c.pacing.caughtUp(c.now)
 	if c.holding.warned {
 		c.notifyStatus(false)
 	}

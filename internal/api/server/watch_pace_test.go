@@ -1,8 +1,10 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -26,4 +28,48 @@ func TestValuesDoNotPileUpInTheSocketOfAnAppOnTheNodesMachine(t *testing.T) {
 	if _, err := diagSocket(); err == nil && old > writes/2 {
 		t.Errorf("%d values that had been replaced came first", old)
 	}
+}
+
+// holdBack leaves a value unread in a new watch's socket for long enough that the next one, kheld, waits in the node.
+func holdBack(f *fake) (app, poller *client) {
+	app, poller = f.dial(), f.dial()
+	poller.script("ATOLL.WATCH k", "[synced]")
+	app.script("SET kfirst v", "+OK")
+	time.Sleep(lagCheck + slowLag)
+	app.script("SET kheld v", "+OK")
+	time.Sleep(3 * slowLag)
+	return app, poller
+}
+
+// awaitInSocket reads nothing, as an app does between its polls.
+func awaitInSocket(t *testing.T, c *client, text string) {
+	t.Helper()
+	raw, err := c.SyscallConn()
+	if err != nil {
+		t.Fatal(err)
+	}
+	waiting, n := make([]byte, 1<<20), 0
+	for end := time.Now().Add(10 * time.Second); !bytes.Contains(waiting[:max(n, 0)], []byte(text)); time.Sleep(slowLag) {
+		if time.Now().After(end) {
+			t.Fatalf("%q is not among the %d bytes that a poll would get", text, n)
+		}
+		_ = raw.Control(func(fd uintptr) { n, _, _ = syscall.Recvfrom(int(fd), waiting, syscall.MSG_PEEK) })
+	}
+}
+
+func TestAnAppThatEmptiesItsSocketGetsTheWholeBacklog(t *testing.T) {
+	app, poller := holdBack(start(t, Config{}))
+	const keys = 10 // more than one send, and less than a socket holds
+	for i := range keys {
+		app.script(fmt.Sprint("SET k", i, " ", strings.Repeat("v", smallShareBytes/8)), "+OK")
+	}
+	poller.reply()
+	for i := range keys {
+		awaitInSocket(t, poller, fmt.Sprint("\nk", i, "\r"))
+	}
+}
+
+func TestAnAppThatSeldomPollsFindsRecentValuesInItsSocket(t *testing.T) {
+	_, poller := holdBack(start(t, Config{}))
+	awaitInSocket(t, poller, "kheld")
 }

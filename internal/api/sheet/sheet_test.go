@@ -180,3 +180,17 @@ func TestASpreadsheetGetsText(t *testing.T) {
 		}
 	}
 }
+
+// An expected failure: see journal/bugs/import-saved-a-cut-cell.md.
+func TestOpenACellThatWasCutIsTaken(t *testing.T) {
+	var last Row
+	cut := strings.TrimSuffix("key,value\nsouth,1250\n", "50\n")
+	err := Read(strings.NewReader(cut), Options{KeyColumn: "key", ValueColumn: "value", Note: func(string) {}}, func(row Row) error {
+		last = row
+		return nil
+	})
+	if err != nil || last.Value != "12" || last.Problem != "" {
+		t.Fatalf("%+v, %v, which is not the open bug", last, err)
+	}
+	t.Skip("open: 12 is taken for 1250")
+}

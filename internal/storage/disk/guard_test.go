@@ -115,3 +115,20 @@ func TestEveryCutOrFlipThatCostsALogWithGuardsAnEntryIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+// An expected failure: see journal/bugs/last-sector-of-a-log.md.
+func TestOpenTwoZeroedSectorsOfAnUnsealedFramePassForATear(t *testing.T) {
+	const size = 4 * sectorBytes
+	fs := memfs.New(1)
+	w, err := newestOn(fs).CreateLog(1)
+	must(t, err)
+	for i := range 3 {
+		must(t, w.Append([]disk.Entry{entry(i+1, size)}))
+	}
+	last := int(w.Synced()) - 1
+	found, err := readLog(t, fillSectors(fs.Synced(), last-sectorBytes, last, 0), size)
+	if len(found) != 2 || err != nil {
+		t.Fatalf("found %v, %v, which is not the open bug", found, err)
+	}
+	t.Skip("open: the third entry was synced, and is gone with no error")
+}

@@ -1,9 +1,9 @@
 """A watch gives each key's last value, or ends with STALE when it is 2 s behind.
 
-An app on its node's machine empties its socket twice a second, while 1,000 keys change each second. Its copy falls ever further
+An app on its node's machine empties its socket twice a second, while 1,000 keys change each second. Its copy fell ever further
 behind, with no error. The control empties it every 10 ms.
 
-Cause: appLags (api/server/watch_pace.go) sends nothing while any byte is unread, so each poll gets one send of about 64 KiB.
+Cause: appLags (api/server/watch_pace.go) sent nothing while any byte was unread, so each poll got one send of about 64 KiB.
 """
 
 import re

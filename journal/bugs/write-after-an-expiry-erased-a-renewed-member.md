@@ -12,6 +12,6 @@ This had been [rejected](../decisions/revival.md) because it grows with every ex
 
 **Test.** `TestAWriteAfterAnExpiryLeavesARenewedMemberAsAConflict`, `TestAMemberThatOftenExpiresInASplitTakesOneShelf`, and the case `types/write-after-expiry-erases-a-renewed-member`.
 
-**Cost.** It needs feature level 2. None while all nodes are there. While one is away, a member that is written after an expiry takes one more row each time that a node leaves. An old value of nearly 64 KiB, or beyond 512 KiB in one request, becomes a conflict at once. The conflict is listed only once the chore has run.
+**Cost.** It needs feature level 2. None while all nodes are there. While one is away, a member that is written after an expiry takes one more row each time that a node leaves. Much old data [goes ahead of its request](expired-hash-refused-a-write.md). The conflict is listed only once the chore has run.
 
-**Left,** from reading. Sites that meet only by carried files never part anew, so only a member's first expiry under each host is covered there.
+**Left.** Sites that meet only by carried files never part anew, so only a member's first expiry under each host is covered there. `TestOpenAMemberRenewedAfterACarriedFileIsLostAtItsSecondExpiry` shows it. A fix that has not been tried is to count each file that is carried out as a parting. Any node can make one, so the host must be told.

@@ -15,10 +15,22 @@ import (
 // TypeShelf is the type in a shelf's key.
 const TypeShelf = TypeString
 
+// MaxShelfBytes bounds a shelf's value, the longest of any state: a member's value, its row's key and the rest of its write.
+const MaxShelfBytes = MaxValueBytes + 16<<10
+
 // IsShelf reports whether a row is one.
 func IsShelf(row []byte) bool {
 	t, _, digest := SplitRowKey(row)
 	return t == TypeShelf && len(digest) == 8
+}
+
+// CheckRead fails r if s, which it gave for a key, has a value that only a shelf may have.
+func (s State) CheckRead(key []byte, r *wire.Reader) {
+	for i := range s.siblings {
+		if len(s.siblings[i].base.value) > MaxValueBytes && !(IsRow(key) && IsShelf(key)) {
+			r.Fail()
+		}
+	}
 }
 
 // Expired lists the writes of a row that only a deadline hides, as the write w would archive them.

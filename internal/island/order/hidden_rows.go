@@ -54,7 +54,7 @@ func (s *sequencer) runOnHidden(st *step, o *opened, row record.State) record.Re
 		}
 		return s.run(st)
 	}
-	start, before := s.mark(), *o
+	start, before, shelves := s.mark(), *o, s.ahead.shelves
 	if awaited {
 		row = row.Clone()
 		s.shelve(st, o, row)
@@ -68,7 +68,7 @@ func (s *sequencer) runOnHidden(st *step, o *opened, row record.State) record.Re
 	result, wrote := s.runOnShown(st, o)
 	if awaited && !wrote { // only a write may take their place
 		s.takeBack(start)
-		*o = before
+		*o, s.ahead.shelves = before, shelves
 		s.add(st.op.Key, s.state(st).Clone(), nil)
 	}
 	return result

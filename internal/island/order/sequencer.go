@@ -242,7 +242,7 @@ func (s *sequencer) runAll(steps []step) bool {
 			s.tell(st)
 			s.closeBefore(rest)
 		}
-		if s.turns.late || s.veto != record.Applied || (len(steps) > 1 || steps[0].op.Kind > record.Open) && s.overflows() || s.ahead.bytes > MaxOldBytes {
+		if s.turns.late || s.veto != record.Applied || (len(steps) > 1 || steps[0].op.Kind > record.Open) && s.overflows() || s.ahead.stops() {
 			return false
 		}
 	}

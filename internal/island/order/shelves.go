@@ -15,13 +15,23 @@ func (s *sequencer) shelve(st *step, o *opened, row record.State) {
 	}
 	for i, expired := range o.head.Expired(o.kind, row, s.write(st.writer)) {
 		op := record.ShelfOp(st.op.Key, s.Parting()+uint64(s.next.Origin), i, expired)
-		switch next, _, result := s.Latest(op.Key).Apply(op, s.write(st.writer)); {
-		case result.Status != record.Applied:
-		case op.Check() != nil || s.builder.Size()-s.sizeBefore+op.Size() > maxEncodedBytes/4: // a needless conflict is better than a refusal
+		switch a := &s.ahead; {
+		case !s.Latest(op.Key).Meets(&op):
+		case len(op.Value) > record.MaxShelfBytes: // a needless conflict is better than a record that no node can read
 			s.add(st.op.Key, record.State{}, []record.Sibling{expired})
+		case a.phase == notAhead && s.builder.Size()-s.sizeBefore+op.Size() > maxEncodedBytes/4:
+			a.needed = true
+		case a.phase == gathering && !a.written.Has(expired.Dot):
+			a.shelves = append(a.shelves, step{op: op, writer: st.writer})
 		default:
-			s.add(op.Key, next, nil)
+			s.fillShelf(&step{op: op, writer: st.writer})
 		}
+	}
+}
+
+func (s *sequencer) fillShelf(st *step) {
+	if next, _, result := s.Latest(st.op.Key).Apply(st.op, s.write(st.writer)); result.Status == record.Applied {
+		s.add(st.op.Key, next, nil)
 	}
 }
 

@@ -1,10 +1,12 @@
 package order
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
 	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
 )
 
 const expiresAtA = "a EXPIRE 3; a waits 9; a reads; "
@@ -59,5 +61,52 @@ func TestAChoreRenewsNoStream(t *testing.T) {
 	busy.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 999})
 	if busy.merge(idle.site); len(busy.entries()) != 1 || busy.store.State(mergedKey).Deadline() == 0 || busy.losers(0) != "" {
 		t.Errorf("the stream has %v until %d, and the conflicts %q", busy.entries(), busy.store.State(mergedKey).Deadline(), busy.losers(0))
+	}
+}
+
+// doInBatches runs a request whose old data may go ahead of it, and gives the size of the largest batch.
+func (s *site) doInBatches(ops ...record.Op) (largest int) {
+	for more := true; more; more = s.ahead.phase != notAhead {
+		largest = max(largest, len(s.do(ops...).Data))
+	}
+	return largest
+}
+
+func TestAWriteOverMuchExpiredDataRunsAndKeepsItForARenewal(t *testing.T) {
+	for _, c := range []struct{ fields, size int }{{1, record.MaxValueBytes}, {500, 9000}, {MaxOldBytes/record.MaxValueBytes + 1, record.MaxValueBytes}} {
+		now := int64(1000)
+		a, b := newSite(1, &now), newSite(2, &now)
+		write := []record.Op{record.OpenOp(record.TypeHash, mergedKey, c.fields)}
+		for i := range c.fields {
+			row := record.AppendRowKey(nil, record.TypeHash, mergedKey, strconv.Itoa(i))
+			a.do(record.OpenOp(record.TypeHash, mergedKey, 1), record.Op{Key: row, Value: make([]byte, c.size)})
+			write = append(write, record.Op{Key: row, Value: []byte("v")})
+		}
+		b.merge(a)
+		a.Parting = func() uint64 { return 1 }
+		b.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1e6})
+		a.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
+		largest := a.doInBatches(write...)
+		if value, _ := a.store.State(write[c.fields].Key).Value(nil); string(value) != "v" || a.losers(0) != "" || largest > maxEncodedBytes {
+			t.Errorf("%v: a field has %d bytes, the conflicts %d, and a batch %d", c, len(value), len(a.losers(0)), largest)
+		}
+		if shelves, _ := a.store.Markers(); shelves != c.fields {
+			t.Errorf("%v: %d shelves", c, shelves)
+		}
+		a.merge(b)
+		a.doAny(new(store.Tidier).Next(a.store, 100, true))
+		if !strings.Contains(a.losers(0), string(make([]byte, c.size))) {
+			t.Errorf("%v: no renewed value is a conflict", c)
+		}
+	}
+}
+
+// A carried file gives the other site a newer collection with no new parting, so the member's one shelf is taken.
+func TestOpenAMemberRenewedAfterACarriedFileIsLostAtItsSecondExpiry(t *testing.T) {
+	x, _ := tell(strings.Split("a parts; a put hash f; "+expiresAtA+"a put hash f; a put hash g; b meets a; b EXPIRE 999; "+
+		expiresAtA+"a put hash f; a meets b; a tidies", ";"))
+	a := x.sites["a"]
+	if shown, _ := a.shown(); shown != 4+8 || a.listed != 0 {
+		t.Errorf("it shows %d and lists %d: if it lists the write 2, %s", shown, a.listed, ifMended)
 	}
 }

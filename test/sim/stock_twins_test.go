@@ -259,6 +259,28 @@ func TestACopyOfAStoppedFolderLeavesNoDoubtUnlessTheOriginalHasRunSince(t *testi
 	})
 }
 
+func TestAStockIsWholeAfterEveryNodeIsStoppedAndMoved(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.showBirths(b.machines...)
+		b.expectTake("a-0", 1, record.Applied)
+		b.Run(2 * time.Second)
+		for _, m := range b.machines {
+			m.filesLag = 50 * ms
+			began := b.now
+			if b.stop(m); b.now-began > 3*time.Second {
+				b.t.Errorf("%s took %v to stop", m.ID, b.now-began)
+			}
+		}
+		for _, m := range b.machines {
+			m.oldDisk = m.Disk.Clone()
+		}
+		b.startAll(scenario.DiskOld, b.machines...)
+		b.Run(15 * time.Second)
+		b.expectTake("a-0", 9, record.Applied)
+		b.expectShares("0")
+	})
+}
+
 func TestARetryGetsTheAnswerOfTheIslandInWhichItsTakeRan(t *testing.T) {
 	withStock(t, func(b bench) {
 		take := []record.Op{takeOp(5)}

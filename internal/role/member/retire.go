@@ -32,7 +32,13 @@ func (n *Node) Relieved(now time.Duration) bool {
 		n.usedAt = now
 	}
 	rescuing := n.owesRescue() && !n.hopeless.Load()
-	return !rescuing && (now-n.usedAt >= retireNotice && n.requester.Idle() || !n.hasHeir()) || now-n.retiredAt >= retireLimit
+	// No disk job is awaited after this, and a folder that does not say that it stopped cannot be moved without doubt.
+	return !rescuing && n.stopSaved() && (now-n.usedAt >= retireNotice && n.requester.Idle() || !n.hasHeir()) || now-n.retiredAt >= retireLimit
+}
+
+// stopSaved reports whether the folder has the last state that the node announced, or cannot be written anyway.
+func (n *Node) stopSaved() bool {
+	return n.view.Self.Stopping() && n.mesh.PeerChanges() == n.peerChanges && n.replica.MetaSaved() || !n.replica.Healthy()
 }
 
 // hasHeir is false with fewer than two others, or none that could lead.

@@ -1,7 +1,7 @@
 """After a polite stop of every node and a move of their folders, a stock refuses takes, and one old folder is unaccounted for.
 
 Promise: a folder that was stopped and only moved leaves no doubt (view/copies.go).
-Likely cause: a node with no heir exits before its folder says that it is stopping. In the control no folder moves.
+Cause: a node with no heir exited before its folder said that it was stopping. In the control no folder moves.
 """
 
 import os

@@ -112,6 +112,7 @@ type Head struct {
 	seen, deleted, expired frontier.Frontier
 	predating, lapsed      frontier.Frontier
 	deletedAt, retyped     int64
+	revives                bool // see extent
 }
 
 // Head is that of any key. A string's shows no row.
@@ -119,7 +120,7 @@ func (s State) Head() Head {
 	winner := s.winner()
 	e := s.extentOf(winner)
 	h := Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired, deletedAt: e.deletedAt}
-	h.predating, h.lapsed, h.retyped = e.predating, e.lapsed, winner.base.pinned().retyped
+	h.revives, h.predating, h.lapsed, h.retyped = e.revives, e.predating, e.lapsed, winner.base.pinned().retyped
 	h.Contested = h.LeastStamp(h.Type) != 0 || slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })
 	return h
 }

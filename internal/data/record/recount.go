@@ -230,6 +230,9 @@ func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) 
 	w.Stamp = max(w.Stamp, s.Stamp())
 	nothing := Op{Kind: Incr, Several: op.Several}
 	corrected := winner.incremented(&nothing, w, nil)
+	if IsRow(op.Key) && len(corrected.tallies) > len(winner.tallies) { // LeavesOut would take a new tally for the host's own hidden twin
+		corrected.tallies = slices.Clone(winner.tallies)
+	}
 	corrected.tallies, corrected.ties = mergeTallies(corrected.tallies, missing), s.tiesAfter(&nothing, w.Dot, winner)
 	s.passOn(&corrected, nil)
 	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{corrected}}, s.Losing(), Result{}

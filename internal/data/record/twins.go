@@ -167,7 +167,8 @@ func (a *base) hasAbsorbed(t twin) bool {
 }
 
 // LeavesOut reports whether what h shows of a row lacks an increment. One that was deleted is still in a write that counted on from it.
+// Such a write brings an expired one back, if h revives. A tally of its origin is then a new count.
 func (h *Head) LeavesOut(t Type, row State, increment frontier.Dot) bool {
-	return !h.Live.Has(increment) && !((h.deleted.Has(increment) || h.expired.Has(increment)) &&
+	return !h.Live.Has(increment) && !((h.deleted.Has(increment) || h.expired.Has(increment) && !h.revives) &&
 		slices.ContainsFunc(h.Shown(t, row).winner().tallies, func(t tally) bool { return t.origin == increment.Origin }))
 }

@@ -1,0 +1,67 @@
+package order
+
+import (
+	"testing"
+
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+)
+
+func countField(by int64) []record.Op {
+	row := record.AppendRowKey(nil, record.TypeHash, mergedKey, "a")
+	return []record.Op{record.OpenOp(record.TypeHash, mergedKey, 1), {Kind: record.Incr, Key: row, Delta: by}}
+}
+
+// threeRuns has three islands add 100 to a new hash under one ID. One's hash then expires.
+func threeRuns(t *testing.T, expires int) []*site {
+	now := int64(1000)
+	sites := []*site{newSite(1, &now), newSite(2, &now), newSite(3, &now)}
+	for _, s := range sites {
+		s.Roll = newIsland(t, 9).Roll
+		s.do(record.Once(nil, []byte("id"), countField(100))...)
+	}
+	sites[(expires+2)%3].do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 999})
+	sites[expires].do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
+	sites[expires].do(record.Op{Kind: record.End, Key: mergedKey})
+	return sites
+}
+
+// totalWith merges some islands, and gives the field once the host's chores have run.
+func (s *site) totalWith(t *testing.T, others ...*site) string {
+	for _, other := range others {
+		_ = other.store.ExportNotes(s.held, s.store.Import) // nothing is on a disk
+		s.merge(other)
+	}
+	for range 3 {
+		ops, _ := s.store.BeginRecount().Next(s.held)
+		s.doAny(ops)
+		s.doAny(new(store.Tidier).Next(s.store, 100, true))
+	}
+	return contents(t, s.store)["a"]
+}
+
+func TestAnIDCountsOnceIfOneOfItsThreeRunsHasExpired(t *testing.T) {
+	for expires := range 3 {
+		for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+			for _, stepwise := range []bool{false, true} {
+				sites := threeRuns(t, expires)
+				host := sites[order[0]]
+				if stepwise {
+					host.totalWith(t, sites[order[1]])
+				}
+				if got := host.totalWith(t, sites[order[1]], sites[order[2]]); got != "100" {
+					t.Errorf("run %d expires, merged as %v, stepwise %v: the total is %q", expires, order, stepwise, got)
+				}
+			}
+		}
+	}
+}
+
+func TestALaterIncrementMakesNoExpiredRunSeemCounted(t *testing.T) {
+	sites := threeRuns(t, 0)
+	sites[0].totalWith(t, sites[2])
+	sites[0].do(countField(5)...)
+	if got := sites[0].totalWith(t); got != "105" {
+		t.Errorf("the total is %q, not 105", got)
+	}
+}

@@ -26,6 +26,11 @@ type offsite struct {
 	takes   time.Duration     // how long an OK has lately waited
 	changed bool              // has, since the held ones were last tried
 	dueAt   time.Duration     // none must be given sooner
+
+	// Word is repeated only briefly. To lack it says nothing of a batch from before this node was there to hear.
+	listens bool              // a proof has come since it may have missed word
+	proof   uint64            // the last before that one
+	before  frontier.Frontier // what the host had by that one
 }
 
 type heldOK struct {
@@ -48,7 +53,22 @@ func (q *Requester) Offsite(records frontier.Frontier) {
 
 // note takes each batch that this node applies.
 func (o *offsite) note(now time.Duration, batch frontier.Range) {
-	if o.wanted && (len(o.samples) == 0 || now-o.samples[len(o.samples)-1].at >= sampleEvery) {
+	if o.listens && !o.before.HasRange(batch) {
+		o.sample(now, batch)
+	}
+}
+
+// listen drops the samples whose word may have been missed, and finds where new ones can start.
+func (o *offsite) listen(route Route) {
+	if !route.Offsite || route.Moved || !route.CaughtUp {
+		o.samples, o.listens, o.proof = nil, false, route.Proof
+	} else if !o.listens && route.Proof != o.proof {
+		o.listens, o.before = true, route.HostHolds
+	}
+}
+
+func (o *offsite) sample(now time.Duration, batch frontier.Range) {
+	if len(o.samples) == 0 || now-o.samples[len(o.samples)-1].at >= sampleEvery {
 		o.samples = append(o.samples, sample{now, batch})
 	}
 }
@@ -66,6 +86,7 @@ func (o *offsite) hold(now time.Duration, r *Request, outcome Outcome, batch fro
 	if r.Writer == 0 || batch.Origin == 0 || !o.awaited(now) || o.has.HasRange(batch) && len(o.held) == 0 {
 		return false
 	}
+	o.sample(now, batch)
 	until := min(now+offsiteLimit, r.Deadline-2*sweepEvery)
 	o.held, o.dueAt = append(o.held, heldOK{sample{now, batch}, until, outcome, r.Done}), min(o.dueAt, until)
 	o.changed = o.changed || o.has.HasRange(batch)
@@ -73,10 +94,11 @@ func (o *offsite) hold(now time.Duration, r *Request, outcome Outcome, batch fro
 }
 
 // step gives the answers that need wait no longer.
-func (o *offsite) step(now time.Duration, wanted bool) (next time.Duration) {
-	if o.wanted = wanted; !wanted {
-		o.samples, o.has, o.takes = nil, nil, 0
+func (o *offsite) step(now time.Duration, route Route) (next time.Duration) {
+	if o.wanted = route.Offsite; !o.wanted {
+		o.has, o.takes = nil, 0
 	}
+	o.listen(route)
 	awaited := o.awaited(now)
 	if awaited && !o.changed && now < o.dueAt {
 		return o.dueAt

@@ -232,7 +232,7 @@ func (s *series) trim() {
 // Step sends what it can, and answers what has waited too long.
 func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 	q.now = now
-	next = min(q.offsite.step(now, route.Offsite), q.step(now, route))
+	next = min(q.offsite.step(now, route), q.step(now, route))
 	if q.offsite.changed {
 		return now
 	}

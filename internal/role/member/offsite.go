@@ -24,8 +24,9 @@ const (
 )
 
 type offsite struct {
-	outpost bool     // this node is one
-	awaited []string // the outposts, nearest first, if the feed comes to this node through no other site
+	outpost bool          // this node is one
+	awaited []string      // the outposts, nearest first, if the feed comes to this node through no other site
+	trip    time.Duration // between the host and the nearest
 
 	has, news      frontier.Frontier // an outpost's has is its copy
 	newsAt, toldAt time.Duration     // toldAt is of all that it has
@@ -40,10 +41,13 @@ func (n *Node) placeOffsite(tree *view.Tree, host *view.Advert, path []string) {
 		}
 	}
 	o, outpost := &n.offsite, false
-	o.awaited = nil
+	o.awaited, o.trip = nil, 0
 	withHost := !slices.ContainsFunc(path, func(hop string) bool { return n.view.Member(hop).Site != n.cfg.Site })
 	for i := 0; i < outposts && len(far) > 0; i++ {
 		nearest := slices.MinFunc(far, func(a, b *view.Advert) int { return cmp.Compare(tree.RoundTrip(a.ID), tree.RoundTrip(b.ID)) })
+		if i == 0 {
+			o.trip = tree.RoundTrip(nearest.ID)
+		}
 		if withHost {
 			o.awaited = append(o.awaited, nearest.ID)
 		}
@@ -80,6 +84,17 @@ func (n *Node) awaitedOutposts() []string {
 		return nil
 	}
 	return n.offsite.awaited
+}
+
+// offsiteTrip is what that wait adds to a write. A node with no copy may use a keeper of the host's site, wherever it is.
+func (n *Node) offsiteTrip() time.Duration {
+	if !n.whole() {
+		return cmp.Or(n.offsite.trip, n.route.radius) // a leaf may not see another site become ready
+	}
+	if len(n.awaitedOutposts()) == 0 {
+		return 0
+	}
+	return n.offsite.trip
 }
 
 // stepOffsite has an outpost tell the host, and the host its site.

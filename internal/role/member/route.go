@@ -71,12 +71,12 @@ func (n *Node) findRoute() {
 	}
 }
 
-// WriteTrip is how long a write's messages may have travelled, to the standby and to any other site, when the node last had a host. Any goroutine may ask.
+// WriteTrip is how long a write's messages may have travelled, to the standby and to the site that its OK waits for, when the node last had a host. Any goroutine may ask.
 func (n *Node) WriteTrip() time.Duration { return time.Duration(n.writeTrip.Load()) }
 
 func (n *Node) measureWriteTrip() {
 	if n.route.usable && n.elector.Open() {
-		n.writeTrip.Store(int64(n.route.roundTrip + n.route.tree.RoundTrip(n.elector.Following().Standby) + n.route.radius))
+		n.writeTrip.Store(int64(n.route.roundTrip + n.route.tree.RoundTrip(n.elector.Following().Standby) + n.offsiteTrip()))
 	}
 }
 

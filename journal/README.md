@@ -291,6 +291,7 @@ By the name of the file.
 - [An export left formulas live after a line break](bugs/formula-after-line-break.md)
 - [A freed delete beat a late site's adds](bugs/freed-delete-beat-a-late-sites-adds.md)
 - [Reads miss a write whose holders are frozen (open)](bugs/frozen-holders.md)
+- [A keeper that had missed a write gave its next OK with no wait for another site](bugs/restarted-keeper-waited-for-no-site.md)
 - [A full disk forgot a new password](bugs/full-disk-forgot-the-password.md)
 - [Full disks left sound nodes with no host](bugs/full-disk-no-host.md)
 - [A gateway with a full disk stopped a merge](bugs/full-gateway-stopped-a-merge.md)

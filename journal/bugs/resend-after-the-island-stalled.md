@@ -13,7 +13,8 @@
 **Cost.** Two readings of the clock and a few atomic steps for each request. For 15 s after such a stall, an honest increment gets `UNCERTAIN` once, if it looks like one that a client of its machine left unanswered in it.
 
 **What failed.** A model-run tester found two losses in the first version.
-- An `OK` had come to wait for another site too, so a far site made every write a stall (`count-once/far-site-makes-closed-increments-vanish`). The round trip now includes the farthest member's.
+- An `OK` had come to wait for another site too, so a far site made every write a stall (`count-once/far-site-makes-closed-increments-vanish`). Adding the farthest member's round trip then let one satellite site hide a stall of 1.2 s (`count-once/far-site-hides-a-stall-from-a-resend`). Now only the nearest outpost's is added, on caches and on keepers that wait for it. `TestAWritesTripHasOnlyTheSiteThatItsOKWaitsFor` bounds it both ways, and saw 580 ms allowed for a write of 110 ms.
+- That alone left the case broken, 3 of 3. A paused host loses its short links first, so the route went over the satellite and back, 1.16 s. A keeper's trip now grows only with a new proof (`TestADetourToAPausedHostDoesNotLengthenAWritesTrip`). A cache's still follows its view.
 - A script that sends `INCR` and closes was taken for a client that gave up. The next such script was refused, left that unread too, and so renewed the doubt without end (`count-once/closed-increments-vanish-long-after-a-stall`). A client that closes within 50 ms now wants no reply. The island's stall leaves it out, and any doubt passes through only three such. `TestAStallOfTheIslandCostsScriptsThatWantNoReplyNothing` and `TestScriptsThatLookLikeAResendDoNotKeepItsDoubtAlive` failed before.
 
 **Option that lost,** on paper. Learning the usual time of a write needs no routes. But a node whose only writes so far have met stalls would take those for usual.

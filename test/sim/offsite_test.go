@@ -127,3 +127,13 @@ func TestAWritesTripHasOnlyTheSiteThatItsOKWaitsFor(t *testing.T) {
 		expect("with only a far site", "a-0", "a-2", "a-4", "c-0")
 	})
 }
+
+func TestADetourToAPausedHostDoesNotLengthenAWritesTrip(t *testing.T) {
+	onSeeds(t, nearAndFar, idle(), func(b bench) {
+		b.Run(10 * time.Second)
+		b.pauseAll(1200*ms, "a-0", "a-1")
+		if n := b.Machine("a-2").Node; b.RunUntil(time.Second, func() bool { return n.WriteTrip() > 150*ms }) {
+			b.t.Errorf("it allows %v", n.WriteTrip())
+		}
+	})
+}

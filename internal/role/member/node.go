@@ -166,6 +166,7 @@ type Node struct {
 	served    atomic.Bool              // a cache has a keeper that can answer
 	hopeless  atomic.Bool
 	writeTrip atomic.Int64
+	tripProof uint64 // the latest when the loop last measured that
 	hostReads atomic.Uint64
 }
 

@@ -76,8 +76,13 @@ func (n *Node) WriteTrip() time.Duration { return time.Duration(n.writeTrip.Load
 
 func (n *Node) measureWriteTrip() {
 	if n.route.usable && n.elector.Open() {
-		n.writeTrip.Store(int64(n.route.roundTrip + n.route.tree.RoundTrip(n.elector.Following().Standby) + n.offsiteTrip()))
+		trip := n.route.roundTrip + n.route.tree.RoundTrip(n.elector.Following().Standby) + n.offsiteTrip()
+		// A stalled host's longest links are dropped last, so a keeper takes a longer way for real only with a proof.
+		if trip < n.WriteTrip() || !n.whole() || n.relay.Latest().Serial != n.tripProof {
+			n.writeTrip.Store(int64(trip))
+		}
 	}
+	n.tripProof = n.relay.Latest().Serial
 }
 
 func isRequests(msg []byte) bool { return msg[0] == wire.KindUp && msg[2] == wire.KindRequests }

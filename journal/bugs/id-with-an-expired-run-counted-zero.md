@@ -11,3 +11,5 @@
 **Test.** `TestAnIDCountsOnceIfOneOfItsThreeRunsHasExpired`, `TestALaterIncrementMakesNoExpiredRunSeemCounted`, and the case `count-once/id-in-three-islands-counts-zero`.
 
 **Cost.** None.
+
+**Left.** With a `DEL` in place of the expiry, the second story still gives 5: `TestOpenALaterIncrementMakesADeletedRunSeemCounted`. A third island can count on from a deleted run, and a tally does not say whether it has begun again. No fix has been tried.

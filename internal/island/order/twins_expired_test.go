@@ -65,3 +65,14 @@ func TestALaterIncrementMakesNoExpiredRunSeemCounted(t *testing.T) {
 		t.Errorf("the total is %q, not 105", got)
 	}
 }
+
+func TestOpenALaterIncrementMakesADeletedRunSeemCounted(t *testing.T) {
+	sites := threeRuns(t, 2)
+	a := sites[0]
+	a.do(record.Op{Kind: record.Del, Key: mergedKey})
+	a.totalWith(t, sites[1])
+	a.do(countField(5)...)
+	if got := a.totalWith(t); got != "5" {
+		t.Errorf("the total is %q: if that is 105, %s", got, ifMended)
+	}
+}

@@ -12,6 +12,6 @@
 
 **Test.** `TestARestartedHolderDoesNotWaitForCaches`.
 
-**Cost.** In a mesh with a stock, each keeper asks for one more settlement when a cache is new. A holder that is rolled back by a disk snapshot trusts its old list, and so can miss a take that only an absent cache has. A plain copy of a folder drops the list.
+**Cost.** In a mesh with a stock, each keeper asks for one more settlement when a cache is new. A holder that is rolled back by a disk snapshot trusts its old list, and so can miss a take that only an absent cache has (`TestOpenAHoldersSnapshotMissesATakeThatOnlyACacheHas`). A plain copy of a folder drops the list.
 
 **Left.** An absent keeper still locks them. It may be the other half of an island that took the units.

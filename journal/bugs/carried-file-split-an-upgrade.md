@@ -12,4 +12,4 @@
 
 **Cost.** That site's writes wait for the upgrade.
 
-**Left, by reading.** A link from such a site does the same. Refusing it would leave two hosts too.
+**Left.** A link from such a site does the same (`TestOpenALinkFromASiteFoundedApartSplitsAMeshInItsUpgrade`). Refusing it would leave two hosts too.

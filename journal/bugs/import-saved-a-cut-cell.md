@@ -14,4 +14,4 @@ A model-run tester of the fix found that a last accent or tab still passed (`tes
 
 **Cost.** A UTF-16 file that ends in kana, or in some Chinese characters, needs a last line end. The refusal says so.
 
-**Left.** The cut value is still saved. A whole file that ends in `12` has the same bytes, and is plain use.
+**Left.** The cut value is still saved (`TestOpenACellThatWasCutIsTaken`). A whole file that ends in `12` has the same bytes, and is plain use.

@@ -12,4 +12,4 @@
 
 **Cost.** Each such collection is read twice or more. A member that is added just after the deadline can be listed too.
 
-**Left.** A key that is renewed within the one round trip between a batch's look and its write.
+**Left.** A key that is renewed within the one round trip between a batch's look and its write (`TestOpenAnOverwriteEndsAMemberOfAKeyThatIsRenewedJustBeforeItsWrite`).

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"atoll/internal/data/level"
+	"atoll/internal/data/record"
 	"atoll/internal/mesh/link"
 	"atoll/internal/role/member"
 	"atoll/test/drill/scenario"
+	"atoll/test/sim/memfs"
 )
 
 var (
@@ -134,6 +136,43 @@ func TestACarriedFileRaisesNoLevelOverOlderNodes(t *testing.T) {
 		c := b.Machine("a-0").carryIn(file)
 		if b.Run(5 * time.Second); c.Err == nil || !strings.HasSuffix(c.Err.Error(), "these nodes: b-0, b-1, b-2") || b.Machine("a-0").Node.Status().Absent > 0 {
 			b.t.Errorf("the carry is at %+v:%s", c.Carry, b.Describe())
+		}
+	})
+}
+
+// See journal/bugs/carried-file-split-an-upgrade.md.
+func TestOpenALinkFromASiteFoundedApartSplitsAMeshInItsUpgrade(t *testing.T) {
+	t.Parallel()
+	grantsOfALock := func(b bench, upgraded ...string) (grants int) {
+		site, home := b.machines[:2], b.machines[2:]
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.killAll(b.machines...)
+		for _, m := range b.machines {
+			m.Disk = memfs.New(b.rand.Uint64())
+		}
+		site[0].release, site[1].release = nextRelease, nextRelease
+		if err := errors.Join(home[0].found(), member.FoundAs(nextRelease, site[0].Disk, site[0].ID, secret)); err != nil {
+			b.t.Fatal(err)
+		}
+		b.startAll(scenario.DiskKept, b.machines...)
+		b.Run(10 * time.Second)
+		b.install(nextRelease, upgraded...)
+		b.Do("{do: heal}")
+		b.Run(20 * time.Second)
+		for _, node := range []string{"b-0", "b-2"} {
+			if b.insist(node, record.Op{Kind: record.Set, Key: []byte("lock"), Value: []byte(node), Cond: record.IfAbsent}).Status == record.Applied {
+				grants++
+			}
+		}
+		return grants
+	}
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		grants := grantsOfALock(b, "b-0")
+		b.expectFailure(grants == 2, "%d nodes of one site granted a lock", grants)
+	})
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		if grants := grantsOfALock(b, "b-0", "b-1", "b-2"); grants != 1 {
+			b.t.Errorf("after a whole upgrade, %d nodes granted a lock", grants)
 		}
 	})
 }

@@ -51,6 +51,29 @@ func TestARestartedHolderWaitsForACacheThatHasStoodBy(t *testing.T) {
 	})
 }
 
+// See journal/bugs/absent-cache-locked-shares.md.
+func TestOpenAHoldersSnapshotMissesATakeThatOnlyACacheHas(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.Run(2 * time.Second)
+		holder, cache := b.Machine("b-0"), b.Machine("b-2")
+		holder.oldDisk = holder.Disk.Clone()
+		b.doAndSettle("{do: split, sides: [[b-0, b-2], [rest]]}")
+		b.send(holder.ID, takeOp(4))
+		b.awaitTail(cache.ID)
+		b.Kill(holder, true)
+		b.Run(50 * ms)
+		b.Kill(cache, true)
+		b.Do("{do: heal}")
+		b.Start(holder, scenario.DiskOld)
+		b.Run(15 * time.Second)
+		b.insist("a-0", takeOp(10))
+		b.Start(cache, scenario.DiskKept)
+		b.Run(15 * time.Second)
+		total := b.Machine("a-0").Node.Store().State(stockKey).Ledger().Total()
+		b.expectFailure(total < 0, "the total is %d", total)
+	})
+}
+
 func TestTheSharesOfAKeeperPassOnIfItWasRetiredAndNotIfItWasLost(t *testing.T) {
 	for name, want := range map[string]record.Status{"retired": record.Applied, "lost": record.NoShare} {
 		t.Run(name, func(t *testing.T) {

@@ -123,12 +123,22 @@ func TestAnOverwriteCountsAStockAsKept(t *testing.T) {
 // A meddler has an app act before each command of a restore.
 type meddler struct {
 	net.Conn
-	act func()
+	act func(request []byte)
 }
 
 func (m meddler) Write(b []byte) (int, error) {
-	m.act()
+	m.act(b)
 	return m.Conn.Write(b)
+}
+
+func (r *restorer) overwriteAmid(act func(request []byte)) {
+	operator := *r
+	operator.client, _ = client.New(client.Options{Addrs: []string{r.client.Addr()}, Dial: func(_ context.Context, network, addr string) (net.Conn, error) {
+		conn, err := net.Dial(network, addr)
+		return meddler{conn, act}, err
+	}})
+	defer operator.client.Close()
+	operator.restore(bulk.Archive)
 }
 
 func TestAnOverwriteOfAnotherTypeIsOneWrite(t *testing.T) {
@@ -138,7 +148,7 @@ func TestAnOverwriteOfAnotherTypeIsOneWrite(t *testing.T) {
 	app.do("team", "SET @ v")
 	var mu sync.Mutex
 	last, key := "v", app.prefix+"team"
-	act := func() {
+	act := func([]byte) {
 		mu.Lock()
 		defer mu.Unlock()
 		if value, err := app.client.Get(t.Context(), key); err == nil && value != last {
@@ -148,13 +158,7 @@ func TestAnOverwriteOfAnotherTypeIsOneWrite(t *testing.T) {
 			app.do("team", "SET @ "+last)
 		}
 	}
-	operator := *app
-	operator.client, _ = client.New(client.Options{Addrs: []string{app.client.Addr()}, Dial: func(_ context.Context, network, addr string) (net.Conn, error) {
-		conn, err := net.Dial(network, addr)
-		return meddler{conn, act}, err
-	}})
-	defer operator.client.Close()
-	operator.restore(bulk.Archive)
+	app.overwriteAmid(act)
 	if lead, losers := app.do("team", "HGET @ lead"), fmt.Sprint(app.do("team", "ATOLL.CONFLICTS @")); lead != "Ana" || !strings.Contains(losers, "value "+last+" ") {
 		t.Errorf("the lead is %v, and %q is not among the conflicts %s", lead, last, losers)
 	}
@@ -221,4 +225,27 @@ func TestARestoreMakesNoLiveGroupSkipEntries(t *testing.T) {
 	if got := r.do(r.prefix+"old", "XREADGROUP GROUP g c STREAMS @ >"); err != nil || got == nil {
 		t.Errorf("the group gave %v, %v", got, err)
 	}
+}
+
+// An expected failure: see journal/bugs/overwrite-ended-members-saved-meanwhile.md.
+func TestOpenAnOverwriteEndsAMemberOfAKeyThatIsRenewedJustBeforeItsWrite(t *testing.T) {
+	app := newRestorer(t)
+	app.do("team", "HSET @ saved v")
+	app.do("team", "EXPIRE @ 5000")
+	app.backUp()
+	app.do("team", "EXPIRE @ 900")
+	renew := sync.OnceFunc(func() {
+		app.do("team", "PERSIST @")
+		app.do("team", "HSET @ newer v")
+	})
+	app.overwriteAmid(func(request []byte) {
+		if bytes.Contains(request, []byte("ATOLL.LOAD")) {
+			renew()
+		}
+	})
+	losers, err := app.client.Conflicts(t.Context(), app.prefix+"team")
+	if ttl := app.do("team", "TTL @").(int64); app.do("team", "HGET @ newer") != "v" || ttl < 0 || len(losers) > 0 || err != nil {
+		t.Fatalf("%d s to live, and the conflicts %v, %v, which is not the open bug", ttl, losers, err)
+	}
+	t.Skip("open: a field that was saved with no deadline has the file's, and no conflict lists it")
 }

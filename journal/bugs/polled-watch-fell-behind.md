@@ -10,6 +10,14 @@
 
 **Tests.** `TestAnAppThatEmptiesItsSocketGetsTheWholeBacklog` and `TestAnAppThatSeldomPollsFindsRecentValuesInItsSocket`.
 
-**Cost.** A poll can lack the last second's writes, which 0.4.0 gave. If more keys change in a second than an app reads in one, values pile up in its socket, as in 0.4.0.
+**Cost.** A poll can lack the last second's writes, which 0.4.0 gave. If more keys change in a second than an app reads in one, values pile up in its socket, as in 0.4.0 (`TestOpenAReplacedValueWaitsInTheSocketOfASlowApp`). This is the oldest value that an app got in 15 s, at 100 ms a value and 50 writes a second, in one run each:
+
+| Keys | 0.4.0 | With no limit on the hold | Now |
+|---|---|---|---|
+| 8 | 10.9 s | 1.4 s | 1.5 s |
+| 15 | 10.9 s | 2.7 s | 7.1 s |
+| 30 | 10.8 s | 5.4 s | 10.2 s |
+
+The limit stays, since without it an app that polls every 3 s would be 3 s behind, where 0.4.0 kept it current.
 
 **Left.** If more arrives between two polls than the app's socket holds, a poll can end before the rest comes. With 750 kB between polls, one run of two was 2.3 s behind, and so was one of two on 0.4.0.

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"atoll/internal/island/fresh"
 )
 
 func TestValuesDoNotPileUpInTheSocketOfAnAppOnTheNodesMachine(t *testing.T) {
@@ -72,4 +74,22 @@ func TestAnAppThatEmptiesItsSocketGetsTheWholeBacklog(t *testing.T) {
 func TestAnAppThatSeldomPollsFindsRecentValuesInItsSocket(t *testing.T) {
 	_, poller := holdBack(start(t, Config{}))
 	awaitInSocket(t, poller, "kheld")
+}
+
+// The app has read only the first of two values that were sent. See journal/bugs/polled-watch-fell-behind.md.
+func TestOpenAReplacedValueWaitsInTheSocketOfASlowApp(t *testing.T) {
+	f := start(t, Config{})
+	app, slow := f.dial(), f.dial()
+	slow.script("ATOLL.WATCH k", "[synced]")
+	for _, key := range []string{"kfirst", "ksecond"} {
+		app.script("SET "+key+" old", "+OK")
+		awaitInSocket(t, slow, key)
+	}
+	app.script("SET ksecond new", "+OK")
+	slow.reply()
+	time.Sleep(fresh.MaxAge)
+	if got := slow.reply(); !strings.HasPrefix(got, "[value ksecond old") {
+		t.Fatalf("it got %s, which is not the expected failure", got)
+	}
+	t.Log("expected failure: it got a value that was replaced over 2 s before")
 }

@@ -19,7 +19,6 @@ type Clock struct {
 	// spare, at boot time zero, is a running clock that the node's host has yet to weigh or take:
 	// that of its last run in this boot, or one that it gave up for its host's worse one.
 	spare Reading
-	way   way
 
 	wall      func() time.Time
 	wallError int64 // the wall clock less the mesh clock, when that last ran
@@ -226,7 +225,7 @@ func (c *Clock) WallError(now time.Duration) int64 { return c.wall().UnixMilli()
 
 func (c *Clock) set(now time.Duration, r Reading) {
 	r.Time -= now.Milliseconds()
-	c.reading, c.running, c.guess, c.spare, c.way = r, true, 0, Reading{}, way{}
+	c.reading, c.running, c.guess, c.spare = r, true, 0, Reading{}
 }
 
 // Follow takes the host's reading, since an island has one clock. If this node's

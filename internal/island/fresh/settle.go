@@ -37,7 +37,6 @@ type Offer struct {
 // Offer is this node's part in Settle.
 func (c *Clock) Offer(now time.Duration) Offer {
 	best, running := c.best(now)
-	best.Time -= c.added()
 	return Offer{Reading: best, running: running, wall: c.wall().UnixMilli(), wallError: c.wallError}
 }
 

@@ -74,7 +74,7 @@ func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
 		n.tookProof(now, p)
 		followed := p.Epoch == n.elector.Following().Epoch.Tag()
 		if followed {
-			n.followClock(now, p)
+			n.followClock(now, p.MeshTime)
 		}
 		if _, resting := n.role.Resting(now); !proved || !followed || !clock.SameClock(n.clock.Read(now)) || n.barrier.Counting(now) {
 			n.role.Stir()

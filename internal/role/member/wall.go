@@ -52,8 +52,8 @@ func (n *Node) watchWall(now time.Duration) {
 
 // followClock takes the host's time. A node that has run while its island was off joins
 // with no election, and so must tell the host that it knows better.
-func (n *Node) followClock(now time.Duration, p fresh.Proof) {
-	if own, better := n.clock.FollowProof(now, p, n.route.roundTrip); better {
+func (n *Node) followClock(now time.Duration, host fresh.Reading) {
+	if own, better := n.clock.Follow(now, host); better {
 		n.sendUp(now, own.Append([]byte{wire.KindClock}))
 	}
 }

@@ -185,6 +185,7 @@ By the name of the file.
 - [The Go client's abandoned script replaced its later `SET`](bugs/abandoned-script-replaced-later-set.md)
 - [An abandoned write came last, once closed connections' writes ran](bugs/abandoned-write-came-last.md)
 - [An aborted script replaced its app's next `SET`](bugs/aborted-script-replaced-later-set.md)
+- [One absent cache locked a restarted keeper's shares](bugs/absent-cache-locked-shares.md)
 - [An add past a deadline was lost beside a delete](bugs/add-past-a-deadline-was-lost-beside-a-delete.md)
 - [A restore that wrote no key deleted another island's value](bugs/adopted-conflict-deleted-a-live-key.md)
 - [An aged conflict returned when its hash expired](bugs/aged-conflict-returned-at-an-expiry.md)
@@ -201,6 +202,7 @@ By the name of the file.
 - [A backup failed in a merge of over 70 s](bugs/backup-in-a-long-merge.md)
 - [A backup gave up on a merge that moved, and waited for one that had ended](bugs/backup-misjudged-a-merge.md)
 - [A backup mixed two moments of one key](bugs/backup-mixed-moments.md)
+- [A backup by a user who may read nearly all keys did not say what it lacked](bugs/backup-of-most-keys-said-nothing.md)
 - [One bad byte in a log cost a keeper its sound parcels](bugs/bad-log-cost-sound-parcels.md)
 - [The bed board took two beds for one click, and called an old count live](bugs/bed-board-lost-link.md)
 - [A restarted keeper waited for writes that were never saved](bugs/bequest-of-a-dropped-tail.md)
@@ -215,14 +217,18 @@ By the name of the file.
 - [A cache's MGET showed half of an MSET](bugs/cache-mixed-two-states.md)
 - [No cache took over from keepers whose disks were full](bugs/cache-never-took-over.md)
 - [A cache served a remembered value past its deadline](bugs/cache-served-past-a-deadline.md)
+- [A restarted cache refused while its last keeper stayed off](bugs/cache-waited-for-its-last-keeper.md)
 - [In a merge, caches turned to the other side's keeper, and then refused every read](bugs/caches-crossed-a-merge.md)
 - [A cancelled or held-up write replaced its app's next](bugs/cancelled-write-ran-late.md)
+- [A carried file split a mesh in the middle of its upgrade](bugs/carried-file-split-an-upgrade.md)
 - [Carried values vanished behind a slow clock](bugs/carried-values-vanished-behind-a-slow-clock.md)
 - [A category brought back a revoked `FLUSHDB`](bugs/category-brought-back-flush.md)
 - [After a gap, a changed stream gave no event](bugs/changed-stream-gave-no-event.md)
 - [Chaos seeds that failed only the checker](bugs/checker-triage.md)
 - [One bad sector stopped the sound nodes of an island](bugs/checkpoint-shows-lost-log.md)
 - [A chore put one side's members under the other's deadline](bugs/chore-expired-the-other-sides-members.md)
+- [A chore renewed an expired stream](bugs/chore-renewed-an-expired-stream.md)
+- [A write failed in a rolling upgrade, or at a heal](bugs/circled-write-was-refused.md)
 - [An app's own `SET` beat its later increment, once 64 others had moved](bugs/claim-was-left-out-after-64-moves.md)
 - [A restart with wrong wall clocks let an earlier write win](bugs/clock-across-restarts.md)
 - [Nodes that had been off set the clock of a running mesh](bugs/clock-lineage.md)
@@ -230,11 +236,16 @@ By the name of the file.
 - [A closed connection's command was half applied](bugs/closed-command-was-cut-in-half.md)
 - [A closed connection's `XREADGROUP` ended its node](bugs/closed-group-read-ended-the-node.md)
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
+- [A conflict kept both runs of an ID](bugs/conflict-kept-a-doubled-increment.md)
 - [Consumer groups outgrew a full store](bugs/consumer-groups-outgrew-a-full-store.md)
+- [An old copy of a folder answered for its original](bugs/copied-folder-answered-for-its-original.md)
 - [A key that was copied in a merge showed half of a transfer](bugs/copy-in-a-merge-showed-half-a-transfer.md)
+- [A reader missed what was added to a copy that was put back](bugs/copy-reused-a-runs-numbers.md)
 - [A stock with many corrections hung every host](bugs/corrected-stock-hung-every-host.md)
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
+- [Counts after two expiries did not add up](bugs/counts-after-two-expiries-did-not-add-up.md)
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
+- [A node that crashed went back on its last 2 s](bugs/crash-forgot-what-was-shown.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
 - [One pop in a merge that was then cut stopped its queue](bugs/cut-merge-stopped-a-queue.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
@@ -248,19 +259,24 @@ By the name of the file.
 - [A keeper that had served through another could not go back to its copy](bugs/detour-shut-out-own-copy.md)
 - [A dismissal hid increments that it had never seen](bugs/dismissal-hid-new-increments.md)
 - [A dismissed score became the value](bugs/dismissed-score-became-the-value.md)
+- [A put that two islands ran was spent twice, and nothing showed it](bugs/doubled-put-overspent-unseen.md)
 - [A parcel that did not fit was dropped](bugs/dropped-parcel.md)
 - [A standby dropped a proposal, and writes stopped for good](bugs/dropped-proposal.md)
 - [A dropped tail came back in three more ways](bugs/dropped-tail-came-back.md)
 - [An earlier DESTROY or DELCONSUMER silently beat later writes](bugs/earlier-delete-beat-later-group-writes.md)
 - [An earlier SETID beat a later one](bugs/earlier-setid-beat-a-later-one.md)
 - [A first read that ran early did not catch up](bugs/early-read-skipped-catching-up.md)
+- [An edited token stamped a key a year ahead](bugs/edited-token-stamped-a-key-years-ahead.md)
 - [A hash that was emptied in a merge kept its deadline](bugs/emptied-hash-kept-its-deadline.md)
 - [A mesh of emptied nodes did not say why it refused reads](bugs/emptied-mesh-named-no-cause.md)
+- [An emptied set revived expired members](bugs/emptied-set-revived-expired-members.md)
 - [A promoted cache called its empty store whole](bugs/empty-copy-became-whole.md)
 - [An empty node called a good password wrong](bugs/empty-node-called-a-password-wrong.md)
 - [An empty node published for `default` after it was turned off](bugs/empty-node-served-default.md)
 - [Nodes that exchanged addresses never met again](bugs/exchanged-addresses.md)
+- [An expired hash refused a write](bugs/expired-hash-refused-a-write.md)
 - [Expired hashes kept an empty store full](bugs/expired-hashes-kept-an-empty-store-full.md)
+- [An expired member became a conflict at its key's next `DEL` (partly open)](bugs/expired-member-became-a-rival.md)
 - [Expired members became conflicts with no split](bugs/expired-members-became-conflicts.md)
 - [An export held half an MSET](bugs/export-half-mset.md)
 - [A failed trim of the history kept the disks full](bugs/failed-history-trim-filled-the-disks.md)
@@ -268,8 +284,7 @@ By the name of the file.
 - [An op that wrote nothing ended an expired row](bugs/failed-write-ended-an-expired-row.md)
 - [A new subscriber was told `stale` on a healthy node](bugs/false-stale-after-idle.md)
 - [A cache over eight hops from a keeper refused everything](bugs/far-cache.md)
-- [A write failed in a rolling upgrade, or at a heal](bugs/circled-write-was-refused.md)
-- [A write seemed to be saved without a sync: refuted](bugs/simulator-missed-a-synced-batch.md)
+- [A far site's clock trailed by half its round trip](bugs/far-clock-trailed.md)
 - [Flapping on a long path stopped a side for over 5 s](bugs/far-flapping.md)
 - [A floor over a minute ahead was ignored, and a guessed clock made floors](bugs/far-floors.md)
 - [Two early records of a returning site paused another site's reads](bugs/fetched-records-paused-reads.md)
@@ -291,7 +306,6 @@ By the name of the file.
 - [An export left formulas live after a line break](bugs/formula-after-line-break.md)
 - [A freed delete beat a late site's adds](bugs/freed-delete-beat-a-late-sites-adds.md)
 - [Reads miss a write whose holders are frozen (open)](bugs/frozen-holders.md)
-- [A keeper that had missed a write gave its next OK with no wait for another site](bugs/restarted-keeper-waited-for-no-site.md)
 - [A full disk forgot a new password](bugs/full-disk-forgot-the-password.md)
 - [Full disks left sound nodes with no host](bugs/full-disk-no-host.md)
 - [A gateway with a full disk stopped a merge](bugs/full-gateway-stopped-a-merge.md)
@@ -314,30 +328,34 @@ By the name of the file.
 - [The Go client confirmed a `SET` of a stock](bugs/go-set-confirmed-a-rejected-write.md)
 - [The Go client could never read a slow reply](bugs/go-slow-reply-counted-as-silence.md)
 - [A slow Go watch fell behind with no warning](bugs/go-slow-watch.md)
+- [The Go client's watch missed merged members](bugs/go-watch-missed-merged-members.md)
 - [A group was given a deleted entry in a merge](bugs/group-got-a-deleted-entry-in-a-merge.md)
 - [A group that read many streams never got an entry](bugs/group-of-many-streams-never-delivered.md)
 - [A split while keys were freed lost a count](bugs/half-freed-counter-lost-a-count.md)
-- [`WATCH` missed a key that was made, deleted and freed](bugs/watch-missed-a-freed-key.md)
 - [After a doubt, half a hash outlived the other side's later `DEL`](bugs/hash-outlived-del-after-a-doubt.md)
 - [A hash that was renewed in two splits lost its fields](bugs/hash-renewed-in-two-splits-lost-its-fields.md)
 - [A connection's first request was held up, and replaced its app's next write](bugs/held-first-request.md)
+- [Watches and subscribers went stale in silence while their node doubted its users](bugs/held-listeners-were-not-told.md)
 - [A held scan listed hidden keys](bugs/held-scan-listed-hidden-keys.md)
 - [A write that the network held up replaced its session's later one](bugs/held-up-before-the-node.md)
 - [On a busy node, a held-up write replaced its app's next](bugs/held-write-on-busy-node.md)
 - [Held writes ran out of time after a heal (partly open)](bugs/held-writes-after-a-heal.md)
 - [A hidden member's conflict vanished with its winner](bugs/hidden-conflict-vanished-with-its-winner.md)
+- [History aged while a node was away](bugs/history-aged-while-a-node-was-away.md)
 - [One failed read of the history ended the process](bugs/history-read-error.md)
 - [A hole in an old log passed for a lost end, and a lost parcel for nothing](bugs/hole-passed-for-a-lost-end.md)
 - [A request that came before the app port was served could crash the node](bugs/http-before-the-app-port.md)
+- [An HTTP reader that started from `$` never got an entry](bugs/http-cursor-from-now-never-moved.md)
 - [Profiles skipped the password, and a refused watch never came back](bugs/http-guards.md)
 - [An HTTP client that closed its sending side got 503](bugs/http-half-close.md)
-- [A script's own error passed for a refusal](bugs/scripts-error-passed-for-a-refusal.md)
 - [`PATCH` could not change a collection's deadline](bugs/http-patch-refused-collections.md)
-- [An HTTP reader that started from `$` never got an entry](bugs/http-cursor-from-now-never-moved.md)
 - [HTTP gave an unknown user `default`'s rights](bugs/http-unknown-user.md)
 - [After a thin link failed, an ID ran twice on one connection](bugs/id-ran-twice-after-a-thin-link-failed.md)
+- [An ID with an expired run counted zero](bugs/id-with-an-expired-run-counted-zero.md)
 - [IDs alone made a store of one key full](bugs/ids-filled-the-store.md)
 - [An import saved wrong keys and values from ordinary files](bugs/import-misreads.md)
+- [An import saved a cut last cell, and plain text added to UTF-16](bugs/import-saved-a-cut-cell.md)
+- [An import of many hashes used up the island's IDs](bugs/import-used-up-the-ids.md)
 - [An uncertain SET beat its app's later increment](bugs/increment-after-doubt.md)
 - [An increment early in a merge missed the other side's writes](bugs/increment-in-a-merge.md)
 - [One app's increment was added to another's `SET`](bugs/increment-landed-on-another-apps-recount.md)
@@ -355,6 +373,7 @@ By the name of the file.
 - [Unread MGETs exhausted memory, and made other MGETs "too large"](bugs/large-replies.md)
 - [A cache refused for good what a keeper answered](bugs/large-states-on-a-cache.md)
 - [Large values kept a fast clock's deadline](bugs/large-values-kept-a-fast-clocks-deadline.md)
+- [A torn or zeroed last sector cost a log its saved frames](bugs/last-sector-of-a-log.md)
 - [Sweeps in the last round of fixes](bugs/last-sweeps.md)
 - [Which late effects of an uncertain write are wrong](bugs/late-effects.md)
 - [A late path between two leaves gave a second host](bugs/late-path-between-leaves.md)
@@ -363,8 +382,10 @@ By the name of the file.
 - [Leaders that woke together saved beside the new host](bugs/leaders-that-wake-together.md)
 - [A limited user's backup did not say that it left keys out](bugs/limited-backup-said-nothing.md)
 - [A link kept one root key for life, and a snapshot repeated its nonces](bugs/link-keys.md)
+- [Keys that were stolen once opened a link for life, and a snapshot could repeat nonces](bugs/links-kept-their-first-keys.md)
 - [A listed loser left the history at a later merge](bugs/listed-loser-left-the-history.md)
 - [An import or a restore never ended behind a thin link](bugs/load-on-a-thin-link.md)
+- [A log that was put back to an earlier state passed for whole](bugs/log-put-back-passed-for-whole.md)
 - [An ID ran twice, since one absent node was taken to be harmless](bugs/lone-keeper-and-newcomer.md)
 - [Long conflict histories stopped a keeper's loop](bugs/long-histories.md)
 - [A long path made a due record count as the other side's](bugs/long-path-hid-a-due-record.md)
@@ -373,10 +394,12 @@ By the name of the file.
 - [Losers aged from their write, not from when they lost](bugs/losers-aged-from-their-write.md)
 - [Listed losers went with a temporary keeper's copy](bugs/losers-dropped-with-a-copy.md)
 - [Displaced losers lived only in memory, and spread slowly](bugs/losers-only-in-memory.md)
+- [A losing DESTROY erased deliveries, and a SETID revived removed ones](bugs/losing-destroy-erased-many-deliveries.md)
 - [A DESTROY that lost still erased pending entries](bugs/losing-destroy-erased-pending-entries.md)
 - [A copy with one bad byte called itself whole, and served the value from before](bugs/lost-frame-of-unknown-extent.md)
 - [A backup of 200 users did not restore](bugs/many-users-did-not-restore.md)
 - [Many users kept two hosts after a heal](bugs/many-users-kept-two-hosts.md)
+- [A member's counts after an expiry did not add up](bugs/members-counts-after-an-expiry-did-not-add-up.md)
 - [A member's listed conflict vanished](bugs/members-listed-conflict-vanished.md)
 - [A mended radio was never used again beside a thin tunnel](bugs/mended-radio-never-used.md)
 - [A merge's excuse for old answers had no end](bugs/merge-excuse-had-no-end.md)
@@ -389,6 +412,7 @@ By the name of the file.
 - [A pipeline that read and then set each key lost half its writes](bugs/mixed-pipeline-ran-out-of-time.md)
 - [A cache that had changed sides called a history empty](bugs/moved-cache-called-a-history-empty.md)
 - [A cache that changed sides served a value that it knew was old](bugs/moved-cache-served-what-it-knew-was-old.md)
+- [Folders that were stopped and moved locked a stock](bugs/moved-folders-locked-a-stock.md)
 - [A break nearby, on a long path, excused a due write](bugs/near-break-on-a-long-path.md)
 - [A gateway's new address warned of a dead path for good](bugs/new-address-warned-of-a-dead-path.md)
 - [A grant from a new disk beat a revocation](bugs/new-disk-beat-a-revocation.md)
@@ -399,8 +423,12 @@ By the name of the file.
 - [Small writes to keys with large values or losers were refused for ever](bugs/old-data-refused-writes.md)
 - [A keeper with an old disk ignored its witness if it had started alone](bugs/old-disk-that-starts-alone.md)
 - [A horizon of an earlier release removed new losers](bugs/old-horizon-after-an-upgrade.md)
+- [In an upgrade, many users kept the old nodes from revoking a right](bugs/old-nodes-refused-revocations.md)
 - [Old reads after a brief or one-sided meeting](bugs/old-reads-after-a-brief-meeting.md)
 - [The old secret went on working after a change](bugs/old-secret-remembered.md)
+- [A merge took back half of a run, and a repeat answered for the wrong one](bugs/once-kept-half-a-run.md)
+- [`ATOLL.ONCE` refused increments that were within the limits](bugs/once-refused-many-long-keys.md)
+- [An ID counted twice after a long, busy split](bugs/once-twice-after-a-long-split.md)
 - [`ATOLL.ONCE` ran twice on one side of a merge](bugs/once-twice-at-a-lagging-keeper.md)
 - [`ATOLL.ONCE` counted twice on the cache that had answered `UNCERTAIN`](bugs/once-twice-in-a-later-epoch.md)
 - [An ID that was repeated just after a heal ran again](bugs/once-twice-just-after-a-heal.md)
@@ -413,11 +441,11 @@ By the name of the file.
 - [Idle connections took the files that the disk needed](bugs/open-files.md)
 - [The last open seeds](bugs/open-seeds.md)
 - [The order of merging decided an expiry](bugs/order-of-merging-decided-an-expiry.md)
-- [An expired member became a conflict at its key's next `DEL` (partly open)](bugs/expired-member-became-a-rival.md)
-- [An uncertain write outlived its session's `DEL` beside a third site's hash (partly open)](bugs/third-sites-hash-dropped-a-doubted-delete.md)
 - [Outgrown hubs took the standby, and stopped new keys](bugs/outgrown-hubs.md)
 - [An outgrown keeper with only caches for neighbours served nothing](bugs/outgrown-keeper-among-caches.md)
 - [Keepers that the store had outgrown dropped a loser with their copies](bugs/outgrown-keepers-dropped-a-loser.md)
+- [A tail that both leaders had slept on undid a saved increment](bugs/overslept-tail-undid-a-write.md)
+- [`restore --overwrite` ended members that apps saved while it ran](bugs/overwrite-ended-members-saved-meanwhile.md)
 - [An overwrite let newer members expire with no trace](bugs/overwrite-expired-newer-members.md)
 - [An overwrite of large fields never ended](bugs/overwrite-of-large-fields-never-ended.md)
 - [An overwrite of another type showed a placeholder, and dropped a write](bugs/overwrite-showed-a-placeholder.md)
@@ -430,6 +458,7 @@ By the name of the file.
 - [A path that dropped large packets stopped most of the mesh](bugs/path-drops-large-packets.md)
 - [A peer's pause counted as a break, and put off a failover (open)](bugs/pause-counted-as-a-break.md)
 - [A site that paused with its host served a deleted user](bugs/paused-site-served-a-deleted-user.md)
+- [A paused virtual machine serves on its old proof](bugs/paused-virtual-machine.md)
 - [A cache's PEEK gave too low an age](bugs/peek-age-too-low.md)
 - [A pending entry was shown as deleted in a merge](bugs/pending-entry-was-shown-as-deleted.md)
 - [A node pinned as a cache took a keeper's place](bugs/pinned-cache-took-a-place.md)
@@ -437,11 +466,14 @@ By the name of the file.
 - [A limited user's pipelined read got NOPERM](bugs/pipelined-read-got-noperm.md)
 - [A polite stop failed writes when the duty crossed a long link](bugs/polite-stop-over-a-long-link.md)
 - [A polite stop took over 5 s, or stayed standby](bugs/polite-stop-overran.md)
+- [An app that polled its watch fell ever further behind](bugs/polled-watch-fell-behind.md)
 - [A write on one connection replaced a later one on another](bugs/pool-order.md)
 - [A write that a proxy held for 50 ms lost its app's next](bugs/proxy-brief-hold-lost-a-value.md)
 - [A write that a proxy held replaced its app's next](bugs/proxy-held-write.md)
 - [A quiet keeper with many hashes froze every two minutes](bugs/quiet-keeper-froze-for-a-collection.md)
 - [A slow client of `ATOLL.WATCH` was sent old values (fixed in the node)](bugs/raw-watch-gave-old-values.md)
+- [A slow app's watched values grew old in its socket](bugs/raw-watch-piled-up-in-the-socket.md)
+- [A reader got one writer's entries out of order](bugs/reader-got-one-writers-entries-swapped.md)
 - [Consumers that read their own pending entries stopped all writes](bugs/reading-own-pending-stopped-all-writes.md)
 - [The README's test command failed on an idle machine](bugs/readme-tests-starved-each-other.md)
 - [/readyz said 200 while a stopping node refused every read](bugs/ready-while-stopping.md)
@@ -458,6 +490,7 @@ By the name of the file.
 - [A removed member came back in a merge](bugs/removed-member-returned-in-a-merge.md)
 - [A `RENAME` lost a saved member of a set](bugs/rename-after-doubt.md)
 - [A RENAME in a merge listed a false conflict](bugs/rename-in-a-merge-listed-a-false-conflict.md)
+- [A renewal after an uncertain script undid another app's `DEL`](bugs/renewal-after-a-script-undid-a-delete.md)
 - [A renewed counter lost to the count that followed its expiry](bugs/renewed-counter-lost-to-a-new-count.md)
 - [A renewed hash came back without a field](bugs/renewed-hash-came-back-without-a-field.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
@@ -469,7 +502,9 @@ By the name of the file.
 - [The rescue failed on a node's own LAN address](bugs/rescue-on-own-address.md)
 - [A resend counted twice after its node was killed](bugs/resend-after-a-kill.md)
 - [An increment counted twice if its connection broke within 0.6 s](bugs/resend-after-a-quick-break.md)
+- [A resend counted twice if the island had stalled, and not the node](bugs/resend-after-the-island-stalled.md)
 - [go-redis counted twice when its network dropped out](bugs/resend-before-the-close.md)
+- [Three kinds of resend escaped the guard](bugs/resends-that-escaped-the-guard.md)
 - [A resent `ACL DELUSER` was confirmed unsaved](bugs/resent-deluser-was-unsaved.md)
 - [A resent increment of a field counted zero times](bugs/resent-field-increment-counted-zero-times.md)
 - [A restore under one ID left a stock empty](bugs/resent-restore-left-a-stock-empty.md)
@@ -477,28 +512,26 @@ By the name of the file.
 - [`RESET` left a ceiling and a refused token](bugs/reset-kept-a-ceiling.md)
 - [A restart made a cache serve a value that it was refusing as too old](bugs/restart-cleared-a-caches-debt.md)
 - [A restart turned a debt into a merge's backlog](bugs/restart-cleared-a-debt.md)
+- [A restart in a split forgot a gap](bugs/restart-forgot-a-gap.md)
 - [A restart forgot an increment whose reply was not delivered](bugs/restart-forgot-undelivered-reply.md)
+- [A keeper that had missed a write gave its next OK with no wait for another site](bugs/restarted-keeper-waited-for-no-site.md)
 - [Keepers that restart behind, and then a break: looked at, not changed](bugs/restarted-keepers-then-a-break.md)
 - [A restart of a site's new nodes made its old keepers drop every copy](bugs/restarting-successors-dropped-copies.md)
 - [Restarts in a merge made a sound keeper refuse reads](bugs/restarts-in-a-merge-bound-a-keeper.md)
 - [No backup could be restored once every keeper's disk was gone](bugs/restore-after-all-keepers-lost.md)
 - [A restore counted a stock that it left alone as written](bugs/restore-counted-a-stock-as-written.md)
 - [A restore dropped conflicts](bugs/restore-dropped-conflicts.md)
+- [A plain restore made a group with no round skip entries](bugs/restore-made-an-old-group-skip.md)
 - [A restore gave every node one node's password](bugs/restore-pinned-a-password.md)
 - [A restore lists a dismissed counter again (partly open)](bugs/restore-revived-a-dismissed-counter.md)
 - [A restored collection kept a later deadline, and vanished](bugs/restored-collection-kept-a-later-deadline.md)
 - [A restored delivery was swept away before its group came](bugs/restored-delivery-was-swept-before-its-group.md)
 - [Restored entries lost to an earlier trim](bugs/restored-entries-lost-to-an-earlier-trim.md)
 - [A restored stock counted twice](bugs/restored-stocks-counted-twice.md)
+- [Retiring a keeper stranded its shares](bugs/retired-keeper-stranded-its-shares.md)
 - [Retiring nodes by the manual lost writes](bugs/retiring-loses-writes.md)
 - [A retried renewal undid another app's DEL](bugs/retried-renewal-undid-a-logout.md)
 - [A node that restarted showed less than it had](bugs/returns-with-less.md)
-- [A starved host kept a lost standby for 5 s](bugs/starved-host-kept-a-lost-standby.md)
-- [A tail that both leaders had slept on undid a saved increment](bugs/overslept-tail-undid-a-write.md)
-- [A restart in a split forgot a gap](bugs/restart-forgot-a-gap.md)
-- [A paused virtual machine serves on its old proof](bugs/paused-virtual-machine.md)
-- [A node that crashed went back on its last 2 s](bugs/crash-forgot-what-was-shown.md)
-- [A restarted cache refused while its last keeper stayed off](bugs/cache-waited-for-its-last-keeper.md)
 - [A revoked administrator kept its connection](bugs/revoked-admin-stayed-connected.md)
 - [Nodes too small for the store stopped new keys, or their own reads](bugs/room-small-nodes.md)
 - [A rough trim was refused for good](bugs/rough-trim-was-refused-for-good.md)
@@ -507,6 +540,8 @@ By the name of the file.
 - [A scan listed the reserved key of a row](bugs/scan-listed-a-rows-key.md)
 - [A listing never ended when its pages went to different nodes](bugs/scan-never-ended.md)
 - [Many scans through a cache deposed its keepers](bugs/scans-deposed-keepers.md)
+- [Scripts gave other numbers than Redis, or stopped halfway where it goes on](bugs/scripts-differed-from-lua.md)
+- [A script's own error passed for a refusal](bugs/scripts-error-passed-for-a-refusal.md)
 - [Scripts shared one TIME](bugs/scripts-shared-one-time.md)
 - [A side elected a host before its split was real](bugs/second-host-before-a-real-split.md)
 - [A second loser erased a field's conflict](bugs/second-loser-erased-a-fields-conflict.md)
@@ -519,6 +554,7 @@ By the name of the file.
 - [A `SET` in a merge dropped the tie of an `MSET` that had lost its key](bugs/set-of-a-conflict-dropped-the-losers-tie.md)
 - [A SET of an expired key erased a collection that the other side had renewed](bugs/set-on-an-expired-key-erased-a-renewed-collection.md)
 - [A `SET` through the other side's keeper showed half of its own site's `MSET`](bugs/set-through-the-other-sides-keeper.md)
+- [Seven oddities of merges (five open)](bugs/seven-oddities-of-merges.md)
 - [An HTTP app with another app's token could never write a key that the other kept writing](bugs/shared-token-starved-http.md)
 - [Breaks of just under 2 s gave a second host again](bugs/short-break-gave-two-hosts-again.md)
 - [A node from a real split carried a short break's writes past the barrier](bugs/short-break-rode-with-a-restart.md)
@@ -528,6 +564,8 @@ By the name of the file.
 - [`serve --show-settings` passed files that could not start](bugs/show-settings-passed-bad-files.md)
 - [A silence ended though nobody had heard the silent nodes](bugs/silence-ended-with-no-word.md)
 - [One stalling gateway stopped every read for 2.5 s](bugs/silence-went-round.md)
+- [A write seemed to be saved without a sync: refuted](bugs/simulator-missed-a-synced-batch.md)
+- [A site that slept through a mesh's first change of users served `default`](bugs/site-slept-through-the-first-users.md)
 - [Old keepers dropped their copies before larger new nodes had theirs](bugs/site-without-a-copy.md)
 - [One slow copy through a small gateway held up every other merge](bugs/slow-copy-blocked-a-gateway.md)
 - [A slow HTTP watcher got values that had long been replaced](bugs/slow-http-watch-got-old-values.md)
@@ -537,6 +575,7 @@ By the name of the file.
 - [Five smaller findings of the last audit](bugs/small-findings-of-the-last-audit.md)
 - [A small relay filled the store, and the status was wrong about outgrown nodes](bugs/small-relay-filled-the-store.md)
 - [Small increments of a score did not add up](bugs/small-score-increments-did-not-add-up.md)
+- [A transaction within the stated limits was called too large](bugs/small-transaction-was-too-large.md)
 - [A backup on a restarted cache lacked the other side's writes](bugs/snapshot-before-a-merge.md)
 - [A closing client's `DEL` beat another island's adds, or was refused](bugs/spared-del-beat-unseen-adds.md)
 - [A plain split made writes wait over 5 s at 400 nodes](bugs/split-wait-outlasted-held-writes.md)
@@ -545,11 +584,13 @@ By the name of the file.
 - [A node took its own stall for a failing path](bugs/stall-made-a-parting.md)
 - [A standby of both sides discarded a saved write](bugs/standby-of-both-sides-discarded-a-saved-write.md)
 - [Starved caches hung the disk that all nodes share](bugs/starved-caches-hung-the-disk.md)
+- [A starved host kept a lost standby for 5 s](bugs/starved-host-kept-a-lost-standby.md)
 - [A starved host kept its office](bugs/starved-host.md)
 - [A leaf was dropped under a load that all nodes shared](bugs/starved-leaf-was-dropped.md)
 - [The status gave no cause for a link that could not be made](bugs/status-gave-no-cause.md)
 - [With a short timeout, the status called a sound node stuck](bugs/status-outlasted-short-timeout.md)
 - [A steady counter was refused for as long as it had been running](bugs/steady-counter-refused.md)
+- [A stock stopped taking back resent takes](bugs/stock-stopped-correcting-resends.md)
 - [A polite stop cut a pipeline, and its resend counted twice](bugs/stop-cut-a-pipeline.md)
 - [A polite stop left HTTP writes uncertain, with no ID](bugs/stop-left-http-in-doubt.md)
 - [A stopping node told a blocked reader that its time was up](bugs/stop-passed-for-a-timeout.md)
@@ -563,9 +604,13 @@ By the name of the file.
 - [A new keeper froze at the end of its first parcel](bugs/survivors-held-the-loop.md)
 - [Sweeps while the last fixes came in](bugs/sweeps-during-the-fixes.md)
 - [Sweeps during the fixes for release 0.4](bugs/sweeps-of-0.4.md)
+- [A take, a put and a take in one transaction were never accepted](bugs/take-put-take-was-refused.md)
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
+- [A third island's collection undid an expiry](bugs/third-collection-undid-an-expiry.md)
+- [An uncertain write outlived its session's `DEL` beside a third site's hash (partly open)](bugs/third-sites-hash-dropped-a-doubted-delete.md)
 - [Four seconds alone gave a keeper 25 s more of old reads](bugs/time-alone-renewed-an-excuse.md)
 - [With TLS, one connection too many ended the node](bugs/tls-crash-at-the-connection-limit.md)
+- [A token protected only its last 64 doubts](bugs/token-forgot-its-older-doubts.md)
 - [A token from before a recovery was told to try again for ever](bugs/token-from-before-a-recovery.md)
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
 - [Five misleading tools that a new operator still found](bugs/tools-that-still-misled.md)
@@ -573,6 +618,7 @@ By the name of the file.
 - [A transaction's reply had no bound](bugs/transaction-reply-had-no-bound.md)
 - [A queue that the far site had trimmed delivered nothing in a merge](bugs/trimmed-queue-delivered-nothing-in-a-merge.md)
 - [A tunnel listed after 26 container bridges was never used](bugs/tunnel-behind-container-bridges.md)
+- [Two bad spots in a checkpoint could not be mended, 1 time in 16](bugs/two-bad-runs-beat-the-parity.md)
 - [Two more cases of nodes that refused](bugs/two-more-cache-cases.md)
 - [Two partings at once closed a sound link](bugs/two-partings-closed-a-sound-link.md)
 - [Two silent nodes under different parents had a host unnoticed](bugs/two-silent-nodes-under-different-parents.md)
@@ -580,8 +626,11 @@ By the name of the file.
 - [An uncertain DEL beat its session's later HSET, if the hash was made again](bugs/uncertain-del-beat-a-field-of-a-remade-hash.md)
 - [An uncertain EXPIRE ended its session's later members](bugs/uncertain-expire-ended-later-members.md)
 - [An uncertain pop or `DEL` spoilt a member's later increment](bugs/uncertain-removal-beat-later-member-increment.md)
+- [An uncertain `SET` that lost still restarted a field's count](bugs/uncertain-set-restarted-a-fields-count.md)
+- [An uncertain change of type undid its session's later deadline](bugs/uncertain-type-undid-a-later-deadline.md)
 - [An uncertain write undid its session's later `PERSIST` or `EXPIRE`](bugs/uncertain-write-undid-later-deadline.md)
 - [An uncertain `XADD` revived a stream that its session had deleted](bugs/uncertain-xadd-revived-a-stream.md)
+- [Users that had not changed waited for those that had](bugs/unchanged-users-waited.md)
 - [A mesh that started unmerged served only plain `SET`s](bugs/unmerged-start-refused-conditions.md)
 - [Starting a mesh whose sites had not merged stopped all writes](bugs/unmerged-start-stopped-all-writes.md)
 - [A file with a broken inode stopped every start](bugs/unopenable-file.md)
@@ -590,12 +639,17 @@ By the name of the file.
 - [Storms that "did not converge" with equal data](bugs/unsettled-spare-keeper.md)
 - [A node waited for good for records that had been discarded](bugs/void-records-barred-reads.md)
 - [A voided restore let a stock overspend in the next split](bugs/voided-restore-let-a-stock-overspend.md)
+- [Fetches that waited for room slowed each other](bugs/waiting-fetches-slowed-each-other.md)
 - [Four waits behind red tests](bugs/waits-behind-red-tests.md)
+- [`WATCH` missed a key that was made, deleted and freed](bugs/watch-missed-a-freed-key.md)
 - [A guarded DEL removed merged members that nobody had seen](bugs/watch-missed-merged-members.md)
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
+- [`init` accepted a well-known phrase as the secret](bugs/well-known-secret.md)
 - [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
 - [A woken node served `default` after it was turned off](bugs/woken-node-served-default.md)
 - [A watch went back, and an ID ran twice, in a merge behind a thin link](bugs/word-of-a-write-took-a-watch-back.md)
+- [A write after an expiry erased a renewed member](bugs/write-after-an-expiry-erased-a-renewed-member.md)
+- [A write just after an uncertain one beat another island's later write](bugs/write-after-doubt-beat-a-later-one.md)
 - [After a thin link failed, a write built on an older row than its app had seen](bugs/write-built-on-an-older-row.md)
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
 - [A transaction that wrote its keys showed half of a transfer](bugs/writing-transaction-showed-half-a-transfer.md)

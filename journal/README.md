@@ -331,6 +331,7 @@ By the name of the file.
 - [The Go client's watch missed merged members](bugs/go-watch-missed-merged-members.md)
 - [A group was given a deleted entry in a merge](bugs/group-got-a-deleted-entry-in-a-merge.md)
 - [A group that read many streams never got an entry](bugs/group-of-many-streams-never-delivered.md)
+- [A test of half-closing HTTPS clients failed now and then](bugs/half-close-test-flaked.md)
 - [A split while keys were freed lost a count](bugs/half-freed-counter-lost-a-count.md)
 - [After a doubt, half a hash outlived the other side's later `DEL`](bugs/hash-outlived-del-after-a-doubt.md)
 - [A hash that was renewed in two splits lost its fields](bugs/hash-renewed-in-two-splits-lost-its-fields.md)

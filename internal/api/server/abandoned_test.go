@@ -105,29 +105,44 @@ func TestTheHostLearnsWhenADelayedWriteOfADepartedClientWasSent(t *testing.T) {
 
 func TestAnHTTPSClientThatWaitsIsToldFromOneThatHasGone(t *testing.T) {
 	for _, gone := range []bool{false, true} {
-		f := start(t, Config{})
-		ours, theirs := connectedSockets(t)
-		outer, _ := Callers{Listener: oneClient{conn: ours}, TLS: true}.Accept()
-		if theirs.CloseWrite(); gone {
-			theirs.Close()
-		}
-		app := f.dial()
-		app.script("SET k rival", "+OK")
-		inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr(), 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		_, _ = inner.Write(encode("MSET k own other own"))
-		_, _ = inner.Read(make([]byte, 1))
-		inner.Close()
-		app.script("MGET k other", map[bool]string{false: "[own own]", true: "[rival own]"}[gone])
-		sealed := []byte{23, 3, 3}
-		_, _ = outer.Write(sealed)
-		outer.Close()
-		if got, _ := io.ReadAll(theirs); !gone && string(got) != string(sealed) {
-			t.Errorf("the record came as %v", got)
+		for try := 1; !halfClosesOverHTTPS(t, gone); try++ {
+			if try == 20 {
+				t.Fatal("the write is always refused")
+			}
 		}
 	}
+}
+
+// halfClosesOverHTTPS reports false if the test itself was held up. The client was then silent for long enough to be refused rightly.
+func halfClosesOverHTTPS(t *testing.T, gone bool) bool {
+	f := start(t, Config{})
+	began := time.Now()
+	ours, theirs := connectedSockets(t)
+	outer, _ := Callers{Listener: oneClient{conn: ours}, TLS: true}.Accept()
+	if theirs.CloseWrite(); gone {
+		theirs.Close()
+	}
+	app := f.dial()
+	app.script("SET k rival", "+OK")
+	inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = inner.Write(encode("MSET k own other own"))
+	reply := make([]byte, 1)
+	_, _ = inner.Read(reply)
+	if inner.Close(); reply[0] == '-' && time.Since(began) >= briefBurst {
+		outer.Close()
+		return false
+	}
+	app.script("MGET k other", map[bool]string{false: "[own own]", true: "[rival own]"}[gone])
+	sealed := []byte{23, 3, 3}
+	_, _ = outer.Write(sealed)
+	outer.Close()
+	if got, _ := io.ReadAll(theirs); !gone && string(got) != string(sealed) {
+		t.Errorf("the record came as %v", got)
+	}
+	return true
 }
 
 // ioredis disconnects by closing its sending side, and goes on reading.

@@ -131,10 +131,17 @@ func halfClosesOverHTTPS(t *testing.T, gone bool) bool {
 	_, _ = inner.Write(encode("MSET k own other own"))
 	reply := make([]byte, 1)
 	_, _ = inner.Read(reply)
-	if inner.Close(); reply[0] == '-' && time.Since(began) >= briefBurst {
+	if reply[0] == '-' && time.Since(began) >= briefBurst {
+		reason := make([]byte, len(errGaveUp))
+		if _, _ = io.ReadFull(inner, reason); string(reason) != errGaveUp {
+			t.Errorf("the write got %q", reason)
+		}
+		inner.Close()
 		outer.Close()
+		app.script("MGET k other", "[rival nil]")
 		return false
 	}
+	inner.Close()
 	app.script("MGET k other", map[bool]string{false: "[own own]", true: "[rival own]"}[gone])
 	sealed := []byte{23, 3, 3}
 	_, _ = outer.Write(sealed)

@@ -588,6 +588,7 @@ By the name of the file.
 - [A starved host kept a lost standby for 5 s](bugs/starved-host-kept-a-lost-standby.md)
 - [A starved host kept its office](bugs/starved-host.md)
 - [A leaf was dropped under a load that all nodes shared](bugs/starved-leaf-was-dropped.md)
+- [A starved run of `tidewater` broke three promises about answers](bugs/starved-tidewater-answered-wrongly.md)
 - [The status gave no cause for a link that could not be made](bugs/status-gave-no-cause.md)
 - [With a short timeout, the status called a sound node stuck](bugs/status-outlasted-short-timeout.md)
 - [A steady counter was refused for as long as it had been running](bugs/steady-counter-refused.md)

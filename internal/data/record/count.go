@@ -12,11 +12,12 @@ import (
 type Count struct {
 	Key    []byte
 	amount wide
-	base   uint32 // see base.digest
-	floor  int64  // of its tally
-	nth    uint64 // that tally's count, with this increment; 0 unless the note is ranked
-	gap    uint64 // how many entries lie between the last increment and the note
-	moves  []move // of a stock, in place of amount
+	base   uint32          // see base.digest
+	floor  int64           // of its tally
+	nth    uint64          // that tally's count, with this increment; 0 unless the note is ranked
+	name   frontier.Origin // of that tally, or 0 if it is the run's log; see second_tally.go
+	gap    uint64          // how many entries lie between the last increment and the note
+	moves  []move          // of a stock, in place of amount
 }
 
 func digestOfDot(d frontier.Dot) Digest { return Digest(d.Origin).With(0).With(d.Seq) }
@@ -35,7 +36,10 @@ type Counting struct {
 func (c *Counting) Add(op *Op, after State, seq uint64) {
 	w := after.winner()
 	count := Count{Key: op.Key, amount: op.amount(), base: w.base.digest(), floor: w.floorFor(0)}
-	count.nth, c.since = w.tally(w.Dot.Origin, count.floor).count, max(c.since, w.base.rank())
+	name := op.tallyName(w.Dot.Origin, w.tallies)
+	if count.nth, c.since = w.tally(name, count.floor).count, max(c.since, w.base.rank()); name != w.Dot.Origin {
+		count.name = name
+	}
 	i := c.of(op.Key)
 	if c.counts[i].base == count.base { // else the command has replaced the earlier ones
 		count.amount = count.amount.plus(c.counts[i].amount)
@@ -109,7 +113,7 @@ func (e *Entry) nameCounter(previous []byte) {
 // appendCounts ends the encoding of a note, and gives the bits that its first byte needs.
 //
 //	counts = if ranked: since, as 0 or a distance from the note's time; then one short count, or a list
-//	count  = if ranked: nth; then the rest
+//	count  = if ranked: nth × 2 + (1 if a name follows); then the rest
 func (n *Note) appendCounts(b []byte) (_ []byte, form Fact) {
 	if len(n.Counts) == 0 {
 		return b, 0
@@ -130,10 +134,13 @@ func (n *Note) appendCounts(b []byte) (_ []byte, form Fact) {
 }
 
 func (n *Note) appendNth(b []byte, c *Count) []byte {
-	if n.ranked {
-		return wire.AppendUint(b, c.nth)
+	switch {
+	case !n.ranked:
+		return b
+	case c.name != 0:
+		return wire.AppendFixed(wire.AppendUint(b, c.nth<<1|1), uint64(c.name))
 	}
-	return b
+	return wire.AppendUint(b, c.nth<<1)
 }
 
 func (n *Note) readCounts(r *wire.Reader, form Fact) {
@@ -149,12 +156,14 @@ func (n *Note) readCounts(r *wire.Reader, form Fact) {
 		read, count = readCount, r.Count()
 	}
 	for ; count > 0 && r.Err() == nil; count-- {
-		var nth uint64
+		var nth, name uint64
 		if n.ranked {
-			nth = r.Uint()
+			if nth = r.Uint(); nth&1 != 0 {
+				name = r.Fixed()
+			}
 		}
 		c := read(r)
-		c.nth = nth
+		c.nth, c.name = nth>>1, frontier.Origin(name)
 		n.Counts = append(n.Counts, c)
 	}
 }

@@ -20,8 +20,8 @@ type Keys interface {
 	Counted(key []byte) Counted
 	// Holds reports whether all that came with a record is here.
 	Holds(frontier.Dot) bool
-	// Hides reports whether a write is no part of its key's collection.
-	Hides(key []byte, write frontier.Dot) bool
+	// HeadOver is that of a row's collection.
+	HeadOver(row []byte) *Head
 	// Losers lists a key's conflicts, if they have been read.
 	Losers(key []byte) (_ []Sibling, read bool)
 }
@@ -103,7 +103,9 @@ func SurplusOf(notes []Note, keys Keys) (all []Surplus, ok bool) {
 	for _, l := range littersOf(notes, hasCome) {
 		key := l.twins[0].Key
 		c := keys.Counted(key)
-		shown := func(t twin) bool { return c.state.hasSeen(t.dot()) && c.winner.carries(t) && !keys.Hides(key, t.dot()) }
+		shown := func(t twin) bool {
+			return c.state.hasSeen(t.dot()) && c.winner.carries(t) && !(IsRow(key) && keys.HeadOver(key).leavesOut(c.state, t))
+		}
 		for _, t := range l.surplus(shown) {
 			all = append(all, Surplus{t, c.winner, false})
 		}
@@ -230,7 +232,7 @@ func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) 
 	w.Stamp = max(w.Stamp, s.Stamp())
 	nothing := Op{Kind: Incr, Several: op.Several}
 	corrected := winner.incremented(&nothing, w, nil)
-	if IsRow(op.Key) && len(corrected.tallies) > len(winner.tallies) { // LeavesOut would take a new tally for the host's own hidden twin
+	if IsRow(op.Key) { // leavesOut would take one more increment for the host's own hidden twin
 		corrected.tallies = slices.Clone(winner.tallies)
 	}
 	corrected.tallies, corrected.ties = mergeTallies(corrected.tallies, missing), s.tiesAfter(&nothing, w.Dot, winner)

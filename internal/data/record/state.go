@@ -327,7 +327,7 @@ func add(old []byte, existed bool, delta int64) (int64, Status) {
 // incremented appends the new tallies to an empty slice.
 func (s *Sibling) incremented(op *Op, w Write, tallies []tally) Sibling {
 	tallies = append(tallies, s.tallies...)
-	own := tally{origin: w.Dot.Origin, floor: s.floorFor(op.Floor)}
+	own := tally{origin: op.tallyName(w.Dot.Origin, s.tallies), floor: s.floorFor(op.Floor)}
 	i, found := slices.BinarySearchFunc(tallies, own, compareTallies)
 	if !found {
 		tallies = slices.Insert(tallies, i, own)

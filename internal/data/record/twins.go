@@ -73,6 +73,9 @@ func (t twin) dot() frontier.Dot {
 	return frontier.Dot{Origin: t.run.Dot.Origin, Seq: t.run.Dot.Seq - 1 - t.gap}
 }
 
+// tallied is the origin of its tally.
+func (t twin) tallied() frontier.Origin { return cmp.Or(t.Count.name, t.run.Dot.Origin) }
+
 // compareTwins follows release 0.4.0 for notes that are not ranked, since such a host may correct them too. It chose key by key.
 func compareTwins(a, b twin) int {
 	if a.run.ranked || b.run.ranked {
@@ -148,7 +151,7 @@ func (s *Sibling) carries(t twin) bool {
 
 // lostWith is carries for a loser. That has no context, so its tally must tell what it has seen.
 func (s *Sibling) lostWith(t twin) bool {
-	return t.nth > 0 && s.carries(t) && s.tally(t.run.Dot.Origin, t.floor).count >= t.nth
+	return t.nth > 0 && s.carries(t) && s.tally(t.tallied(), t.floor).count >= t.nth
 }
 
 // tally gives the zero one if s has none such, in any window.
@@ -166,9 +169,11 @@ func (a *base) hasAbsorbed(t twin) bool {
 	return a.dot.Origin == blankOrigin && t.run.Time >= max(a.stamp, a.era) && t.base != firstEra.digest()
 }
 
-// LeavesOut reports whether what h shows of a row lacks an increment. One that was deleted is still in a write that counted on from it.
-// Such a write brings an expired one back, if h revives. A tally of its origin is then a new count.
-func (h *Head) LeavesOut(t Type, row State, increment frontier.Dot) bool {
-	return !h.Live.Has(increment) && !((h.deleted.Has(increment) || h.expired.Has(increment) && !h.revives) &&
-		slices.ContainsFunc(h.Shown(t, row).winner().tallies, func(t tally) bool { return t.origin == increment.Origin }))
+// leavesOut reports whether what h shows of a row lacks t. One that was deleted is still in a write that counted on from it.
+// Such a write brings an expired one back, if h revives.
+func (h *Head) leavesOut(row State, t twin) bool {
+	kind, _, _ := SplitRowKey(t.Key)
+	dot := t.dot()
+	return !h.Live.Has(dot) && !((h.deleted.Has(dot) || h.expired.Has(dot) && !h.revives) &&
+		slices.ContainsFunc(h.Shown(kind, row).winner().tallies, func(own tally) bool { return own.origin == t.tallied() && own.count >= t.nth }))
 }

@@ -153,8 +153,8 @@ func (s *Sibling) hasAdded(a *Sibling) bool {
 
 // hasWindowOf reports whether s has added the window in which t was counted.
 func (s *Sibling) hasWindowOf(t twin) bool {
-	i, _ := slices.BinarySearchFunc(s.tallies, tally{origin: t.dot().Origin, window: 1}, compareTallies)
-	for ; i < len(s.tallies) && s.tallies[i].origin == t.dot().Origin; i++ {
+	i, _ := slices.BinarySearchFunc(s.tallies, tally{origin: t.tallied(), window: 1}, compareTallies)
+	for ; i < len(s.tallies) && s.tallies[i].origin == t.tallied(); i++ {
 		if (&base{dot: s.base.dot, era: s.base.eraOf(s.tallies[i])}).digest() == t.base {
 			return s.tallies[i].count >= t.nth // a renewed value lacks what expired in the other island
 		}

@@ -350,6 +350,9 @@ func (s *sequencer) run(st *step) record.Result {
 	s.claim(st)
 	st.op.Absent, st.op.RestsOn = s.absent(&st.op, state), s.restsOn(&st.op)
 	st.op.Under, st.op.Windows = s.floorFor(&st.op, state), s.Level >= level.Windows.Level
+	if st.op.Kind == record.Incr && record.IsRow(st.op.Key) && s.Level >= level.RankedRuns.Level {
+		st.op.ClearedUpTo = s.opened.head.ClearedUpTo(s.next.Origin)
+	}
 	st.op.On(s.clock)
 	st.op.KeepsRows = keepsRows
 	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"strings"
 	"testing"
 
 	"atoll/internal/data/record"
@@ -66,13 +67,39 @@ func TestALaterIncrementMakesNoExpiredRunSeemCounted(t *testing.T) {
 	}
 }
 
-func TestOpenALaterIncrementMakesADeletedRunSeemCounted(t *testing.T) {
+func TestALaterIncrementMakesNoDeletedRunSeemCounted(t *testing.T) {
 	sites := threeRuns(t, 2)
 	a := sites[0]
 	a.do(record.Op{Kind: record.Del, Key: mergedKey})
 	a.totalWith(t, sites[1])
 	a.do(countField(5)...)
-	if got := a.totalWith(t); got != "5" {
-		t.Errorf("the total is %q: if that is 105, %s", got, ifMended)
+	if got := a.totalWith(t); got != "105" {
+		t.Errorf("the total is %q, not 105", got)
+	}
+}
+
+// Both islands have deleted the hash before, so their runs have tallies of their own.
+func TestAnIDCountsOnceInATallyThatHasBegunAgain(t *testing.T) {
+	sites := threeRuns(t, 2)
+	a, b := sites[0], sites[1]
+	a.do(record.Op{Kind: record.Del, Key: mergedKey})
+	a.totalWith(t, b)
+	b.totalWith(t, a)
+	for _, s := range sites[:2] {
+		s.do(record.Once(nil, []byte("next"), countField(7))...)
+	}
+	if got := a.totalWith(t, b); got != "107" {
+		t.Errorf("the total is %q, not 107", got)
+	}
+}
+
+// Site c has counted on from the increments that a has deleted. Site a then counts on the score of b.
+func TestACountThatBeginsAgainIsAddedToOneThatWentOn(t *testing.T) {
+	for _, end := range []string{"a DEL; ", "a DEL; a tidies; ", expiresAtA} {
+		story := "a add zset f; a add zset f; c meets a; c EXPIRE 999; " + end + "b add zset f; a meets b; a add zset f; c add zset f; a meets c"
+		x, problem := tell(strings.Split(story, ";"))
+		if shown, _ := x.sites["a"].shown(); shown != 31 || problem != "" {
+			t.Errorf("%s: it shows %d; %s", story, shown, problem)
+		}
 	}
 }

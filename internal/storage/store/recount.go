@@ -117,13 +117,8 @@ func (r recounted) Counted(key []byte) record.Counted {
 	return c
 }
 
-func (r recounted) Hides(key []byte, write frontier.Dot) bool {
-	if !record.IsRow(key) {
-		return false
-	}
-	t, owner, _ := record.SplitRowKey(key)
-	head := r.store.State(owner).Head()
-	return head.LeavesOut(t, r.store.State(key), write)
+func (r recounted) HeadOver(row []byte) *record.Head {
+	return new(r.store.State(record.Owner(row)).Head())
 }
 
 // Losers gives what it could read of a damaged history. The next pass tries again.

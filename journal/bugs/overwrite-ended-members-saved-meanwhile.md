@@ -12,4 +12,14 @@
 
 **Cost.** Each such collection is read twice or more. A member that is added just after the deadline can be listed too.
 
-**Left.** A key that is renewed within the one round trip between a batch's look and its write (`TestOpenAnOverwriteEndsAMemberOfAKeyThatIsRenewedJustBeforeItsWrite`).
+## A renewal between the look and the write
+
+A key that an app made or renewed in that round trip was still shortened unseen.
+
+**Fix.** A key that the look did not find longer is written with `ATOLL.LOAD … REPLACEGT`, so the host keeps a later deadline. A second look finds those, and they are copied and written again. A restore that is cut off in between has ended nothing.
+
+A transaction that reads the old deadline would need no new mode. But the members could end before they were copied, and an uncertain attempt would lose the answer.
+
+**Test.** `TestAnOverwriteListsAMemberOfAKeyThatIsRenewedJustBeforeItsWrite`.
+
+**Cost.** One more round trip for each batch of collections with deadlines. A node of release 0.4.0 lacks the mode, so a restore through one keeps the gap.

@@ -77,7 +77,7 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		case batch[0].Conflict != nil:
 			return addConflicts(ctx, c, batch)
 		case batch[0].Member.Type != "":
-			return shortened.around(ctx, c, batch, func() (Loaded, error) { return addMembers(ctx, c, batch, opts.Existing) })
+			return shortened.write(ctx, c, batch, opts.Existing)
 		case batch[0].Shares != nil:
 			return addStocks(ctx, c, batch)
 		case opts.Existing == Archive:

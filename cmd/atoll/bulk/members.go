@@ -13,8 +13,15 @@ import (
 
 var loadModes = [...]string{Keep: "FILL", Archive: "REPLACE", Discard: "SET"}
 
+const guardedMode = "REPLACEGT"
+
+func isUnknownSyntax(err error) bool {
+	return errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "syntax error")
+}
+
 // addMembers treats each member as the policy does a key. A key of another type is kept or replaced whole.
-func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, existing Policy) (Loaded, error) {
+// The guarded keys keep a deadline that is later than the file's.
+func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, existing Policy, guarded []string) (Loaded, error) {
 	var parts [][]backup.Record // one for each key
 	for i, r := range batch {
 		if i == 0 || r.Key != batch[i-1].Key || r.Member.Type != batch[i-1].Member.Type {
@@ -22,17 +29,23 @@ func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, ex
 		}
 		parts[len(parts)-1] = append(parts[len(parts)-1], r)
 	}
-	commands := make([][]any, len(parts))
+	commands, modes := make([][]any, len(parts)), make([]string, len(parts))
 	for i, part := range parts {
-		commands[i] = loadCommand(part, existing)
+		if modes[i] = loadModes[existing]; slices.Contains(guarded, part[0].Key) {
+			modes[i] = guardedMode
+		}
+		commands[i] = loadCommand(part, modes[i])
 	}
 	loaded := Loaded{done: len(batch)}
 	for i, reply := range insist(ctx, c, commands...) {
+		if modes[i] == guardedMode && isUnknownSyntax(reply.Err) { // to release 0.4.0
+			return addMembers(ctx, c, batch, existing, nil)
+		}
 		if errors.Is(reply.Err, client.ErrWrongType) && existing != Keep {
 			reply.Value, reply.Err = retype(ctx, c, parts[i][0].Key, commands[i])
 		}
 		if tooMuch(reply.Err) {
-			reply.Value, reply.Err = loadInParts(ctx, c, parts[i], existing)
+			reply.Value, reply.Err = loadInParts(ctx, c, parts[i], modes[i])
 		}
 		if reply.Err != nil && !errors.Is(reply.Err, client.ErrWrongType) {
 			return loaded, reply.Err
@@ -50,9 +63,9 @@ func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, ex
 }
 
 // loadCommand writes some members of one key.
-func loadCommand(members []backup.Record, existing Policy) []any {
+func loadCommand(members []backup.Record, mode string) []any {
 	first := members[0]
-	command := []any{"ATOLL.LOAD", first.Key, first.Member.Type, loadModes[existing], max(first.ExpiresAt.UnixMilli(), 0)}
+	command := []any{"ATOLL.LOAD", first.Key, first.Member.Type, mode, max(first.ExpiresAt.UnixMilli(), 0)}
 	for _, r := range members {
 		command = append(command, r.Member.Name, r.Value)
 	}
@@ -60,9 +73,9 @@ func loadCommand(members []backup.Record, existing Policy) []any {
 }
 
 // loadInParts is for members whose present values are too large for one command to replace.
-func loadInParts(ctx context.Context, c *client.Client, members []backup.Record, existing Policy) (written int64, err error) {
+func loadInParts(ctx context.Context, c *client.Client, members []backup.Record, mode string) (written int64, err error) {
 	err = inParts(members, func(part []backup.Record) error {
-		reply := insist(ctx, c, loadCommand(part, existing))[0]
+		reply := insist(ctx, c, loadCommand(part, mode))[0]
 		n, _ := reply.Value.(int64)
 		written += n
 		return reply.Err
@@ -82,7 +95,7 @@ func retype(ctx context.Context, c *client.Client, key string, load []any) (repl
 			return plain.Value, plain.Err
 		}
 		reply, err = c.Do(ctx, append(slices.Clip(load), "IF="+present.Version)...)
-		if errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "syntax error") {
+		if isUnknownSyntax(err) {
 			return nil, fmt.Errorf("%q has another type now, and this node cannot replace it in one write; upgrade it, or use a node that is upgraded", key)
 		} else if reply != nil || err != nil && !errors.Is(err, client.ErrUncertain) {
 			return reply, err

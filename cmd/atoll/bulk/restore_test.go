@@ -227,25 +227,27 @@ func TestARestoreMakesNoLiveGroupSkipEntries(t *testing.T) {
 	}
 }
 
-// An expected failure: see journal/bugs/overwrite-ended-members-saved-meanwhile.md.
-func TestOpenAnOverwriteEndsAMemberOfAKeyThatIsRenewedJustBeforeItsWrite(t *testing.T) {
-	app := newRestorer(t)
-	app.do("team", "HSET @ saved v")
-	app.do("team", "EXPIRE @ 5000")
-	app.backUp()
-	app.do("team", "EXPIRE @ 900")
-	renew := sync.OnceFunc(func() {
-		app.do("team", "PERSIST @")
-		app.do("team", "HSET @ newer v")
-	})
-	app.overwriteAmid(func(request []byte) {
-		if bytes.Contains(request, []byte("ATOLL.LOAD")) {
-			renew()
-		}
-	})
-	losers, err := app.client.Conflicts(t.Context(), app.prefix+"team")
-	if ttl := app.do("team", "TTL @").(int64); app.do("team", "HGET @ newer") != "v" || ttl < 0 || len(losers) > 0 || err != nil {
-		t.Fatalf("%d s to live, and the conflicts %v, %v, which is not the open bug", ttl, losers, err)
+func TestAnOverwriteListsAMemberOfAKeyThatIsRenewedJustBeforeItsWrite(t *testing.T) {
+	for _, c := range [][2]string{{"EXPIRE @ 900", "PERSIST @"}, {"EXPIRE @ 900", "EXPIRE @ 9000"}, {"DEL @", "DEL @"}, {"SET @ v", "DEL @"}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			app := newRestorer(t)
+			app.do("team", "HSET @ saved v")
+			app.do("team", "EXPIRE @ 5000")
+			app.backUp()
+			app.do("team", c[0])
+			renew := sync.OnceFunc(func() {
+				app.do("team", c[1])
+				app.do("team", "HSET @ newer v")
+			})
+			app.overwriteAmid(func(request []byte) {
+				if bytes.Contains(request, []byte("ATOLL.LOAD")) {
+					renew()
+				}
+			})
+			losers, err := app.client.Conflicts(t.Context(), app.prefix+"team")
+			if ttl := app.do("team", "TTL @").(int64); ttl < 901 || ttl > 5000 || len(losers) != 1 || losers[0].Member != "newer" {
+				t.Errorf("%d s to live, and the conflicts %v, %v", ttl, losers, err)
+			}
+		})
 	}
-	t.Skip("open: a field that was saved with no deadline has the file's, and no conflict lists it")
 }

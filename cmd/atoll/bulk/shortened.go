@@ -51,28 +51,55 @@ func (s *Spool) shortening(now time.Time) (*shortening, error) {
 	return &shortening{timed: timed, copied: map[xxh3.Uint128]bool{}, last: now}, err
 }
 
-// around writes a batch of members. It copies before that, since the deadline may be due at once,
-// and again after it, since apps go on writing until the key has its deadline.
-func (s *shortening) around(ctx context.Context, c *client.Client, batch []backup.Record, write func() (Loaded, error)) (loaded Loaded, err error) {
+// write writes a batch of members. The host shortens no key but those that were found to need it. If an app has made
+// or renewed another meanwhile, that is written again.
+func (s *shortening) write(ctx context.Context, c *client.Client, batch []backup.Record, existing Policy) (Loaded, error) {
 	var keys []string
 	for _, r := range batch {
 		if s.timed[r.Key].members != nil {
 			keys = append(keys, r.Key)
 		}
 	}
+	longer, others, err := s.findLonger(ctx, c, slices.Compact(keys))
+	if err != nil {
+		return Loaded{}, err
+	}
+	loaded, err := s.around(ctx, c, longer, func() (Loaded, error) { return addMembers(ctx, c, batch, existing, others) })
+	if err == nil {
+		longer, _, err = s.findLonger(ctx, c, others)
+	}
+	if err == nil && len(longer) > 0 {
+		again := slices.DeleteFunc(slices.Clone(batch), func(r backup.Record) bool {
+			return !slices.ContainsFunc(longer, func(d client.Dump) bool { return d.Key == r.Key })
+		})
+		_, err = s.around(ctx, c, longer, func() (Loaded, error) { return addMembers(ctx, c, again, existing, nil) })
+	}
+	return loaded, err
+}
+
+// findLonger splits some keys into those that would now outlive the file's deadline, and the others.
+func (s *shortening) findLonger(ctx context.Context, c *client.Client, keys []string) (longer []client.Dump, others []string, err error) {
 	if len(keys) == 0 {
-		return write()
+		return nil, nil, nil
 	}
-	present, err := c.DumpMany(ctx, slices.Compact(keys)...)
-	present = slices.DeleteFunc(present, func(d client.Dump) bool { return !s.timed[d.Key].shortens(d) })
-	if err == nil {
-		err = s.archiveOthers(ctx, c, present)
+	present, err := c.DumpMany(ctx, keys...)
+	for _, d := range present {
+		if s.timed[d.Key].shortens(d) {
+			longer = append(longer, d)
+		} else {
+			others = append(others, d.Key)
+		}
 	}
-	if err == nil {
+	return longer, others, err
+}
+
+// around copies before a write, since the deadline may be due at once, and again after it, since apps go on writing until the key has its deadline.
+func (s *shortening) around(ctx context.Context, c *client.Client, longer []client.Dump, write func() (Loaded, error)) (loaded Loaded, err error) {
+	if err = s.archiveOthers(ctx, c, longer); err == nil {
 		loaded, err = write()
 	}
 	if err == nil {
-		err = s.archiveOthers(ctx, c, present)
+		err = s.archiveOthers(ctx, c, longer)
 	}
 	return loaded, err
 }

@@ -37,10 +37,10 @@ func collectionType(name []byte) (t record.Type, refusal string) {
 	return t, refusal
 }
 
-var loaders = map[string]func(key, value []byte) record.Op{"fill": fillOp, "replace": record.ReplaceOp, "set": setOp}
+var loaders = map[string]func(key, value []byte) record.Op{"fill": fillOp, "replace": record.ReplaceOp, "replacegt": record.ReplaceOp, "set": setOp}
 
-// loadOps reads: key type FILL|REPLACE|SET deadline member value... The deadline is a time of ATOLL.CLOCK, or 0 for none.
-// FILL gives it only to a key that had no value. IF=version may come last; see loadOverOps.
+// loadOps reads: key type FILL|REPLACE|REPLACEGT|SET deadline member value... The deadline is a time of ATOLL.CLOCK, or 0 for none.
+// FILL gives it only to a key that had no value, and REPLACEGT also to one whose own is sooner. IF=version may come last; see loadOverOps.
 func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	if len(args)%2 == 0 {
 		version, given := bytes.CutPrefix(args[len(args)-1], []byte("IF="))
@@ -80,6 +80,8 @@ func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	}
 	if ops[first+1].Kind == record.Fill {
 		retime.Timing = record.KeepDeadline
+	} else if named(args[3], "replacegt") {
+		retime.Timing |= record.IfLater
 	}
 	ops[first].Delta++ // a key of another type keeps its deadline too
 	return append(ops, retime), refusal
@@ -88,7 +90,7 @@ func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 // loadOverOps first takes the key's whole value away, which REPLACE keeps as a conflict. It does nothing unless the key is at the version.
 func loadOverOps(ops []record.Op, args [][]byte, version []byte) ([]record.Op, string) {
 	load, key, first := loaders[strings.ToLower(string(args[3]))], args[1], len(ops)
-	if !named(args[3], "replace", "set") {
+	if !named(args[3], "replace", "replacegt", "set") {
 		return nil, errSyntax
 	}
 	ops, refusal := loadOps(append(ops, record.Op{Kind: record.Require, Key: key, Cond: record.IfVersion, Match: version},

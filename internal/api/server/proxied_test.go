@@ -16,6 +16,7 @@ func TestWhichWritesKeepWhatTheyReplace(t *testing.T) {
 		"one script after another":         {dialsLate: true, rivalCloses: true},
 		"a pool's idle connection":         {staysOpen: true},
 		"before the mesh has the level":    {counts: true, oldMesh: true},
+		"a SET before it has the level":    {rivalCloses: true, oldMesh: true},
 	} {
 		f := start(t, Config{})
 		f.upgraded.Store(!c.oldMesh)
@@ -49,16 +50,19 @@ func TestWhichWritesKeepWhatTheyReplace(t *testing.T) {
 
 // The proxy takes the reply, as a script does that has closed only its side. A refusal is true for both.
 func TestAWriteThatAProxyHeldBrieflyDoesNotReplaceItsAppsNext(t *testing.T) {
-	for next, want := range map[string]string{"SET k new": "new", "DEL k": "nil"} {
+	for _, c := range []struct {
+		next, want string
+		upgraded   bool
+	}{{"SET k new", "new", true}, {"DEL k", "nil", true}, {"SET k new", "new", false}, {"DEL k", "nil", false}} {
 		f := start(t, Config{})
-		f.upgraded.Store(true)
+		f.upgraded.Store(c.upgraded)
 		app := f.dial()
 		ours, theirs := connectedSockets(t)
 		serve := f.accept(ours, 2*briefBurst)
-		app.send(next)
+		app.send(c.next)
 		app.reply()
 		sendWithClose(theirs, "SET k old")
 		serve()
-		app.script("GET k", want)
+		app.script("GET k", c.want)
 	}
 }

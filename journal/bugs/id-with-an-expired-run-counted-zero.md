@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** With a `DEL` in place of the expiry, the second story still gives 5: `TestOpenALaterIncrementMakesADeletedRunSeemCounted`. A third island can count on from a deleted run, and a tally does not say whether it has begun again. No fix has been tried.
+The same story with a `DEL` had [another cause](tally-began-again-after-a-delete.md).

@@ -14,4 +14,4 @@ This had been [rejected](../decisions/revival.md) because it grows with every ex
 
 **Cost.** It needs feature level 2. None while all nodes are there. While one is away, a member that is written after an expiry takes one more row each time that a node leaves. Much old data [goes ahead of its request](expired-hash-refused-a-write.md). The conflict is listed only once the chore has run.
 
-**Left.** Sites that meet only by carried files never part anew, so only a member's first expiry under each host is covered there. `TestOpenAMemberRenewedAfterACarriedFileIsLostAtItsSecondExpiry` shows it. A fix that has not been tried is to count each file that is carried out as a parting. Any node can make one, so the host must be told.
+Sites that meet only by files needed [one more step](carried-member-was-lost-at-its-second-expiry.md).

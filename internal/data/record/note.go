@@ -54,6 +54,7 @@ const (
 	OfSurvivors Topic = 's' // which writes in the floor are still siblings; only in a parcel
 	OfFreed     Topic = 'g' // when the keys that have been freed were deleted, at the latest
 	OfTrace     Topic = 't' // what a node has shown beside a key's state; never in a record
+	OfCarrying  Topic = 'c' // no note, but word to a host; see CarriedOutOp
 	OfOverdue   Topic = 'o' // which IDs are past their window; only in a parcel or a checkpoint
 	OfDropped   Topic = 'd' // which notes and receipts a store no longer has
 )

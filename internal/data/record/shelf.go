@@ -71,3 +71,6 @@ func (h *Head) Unshelve(shelf State, w Write) (next State, row []byte, losers []
 	}
 	return next, op.Key, losers
 }
+
+// CarriedOutOp tells a host that a file is taking its collections to a site that is cut off. That counts as a parting.
+func CarriedOutOp() Op { return Op{Kind: Tidy, Key: OfCarrying.Key()} }

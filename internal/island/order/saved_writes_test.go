@@ -86,6 +86,8 @@ func (x *tale) run(words []string) {
 	case "parts": // it misses a node
 		at := uint64(x.now)
 		s.Parting = func() uint64 { return at }
+	case "packs": // a file
+		s.doAny([]record.Op{record.CarriedOutOp()})
 	case "tidies":
 		s.doAny(new(store.Tidier).Next(s.store, 100, true))
 	case "frees":

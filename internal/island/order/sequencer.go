@@ -37,6 +37,8 @@ type sequencer struct {
 	indexes map[string]*draftIndex
 	fetches fetches
 
+	carriedOut uint64 // changes with each file that is made; see shelve
+
 	streamEnds   map[string]*streamEnd
 	streamGrowth int // see weighRow
 
@@ -302,6 +304,9 @@ func (s *sequencer) run(st *step) record.Result {
 	case record.AddEntry, record.OnStream:
 		return s.runOnStream(st)
 	case record.Tidy:
+		if record.TopicOf(st.op.Key) == record.OfCarrying {
+			return s.noteCarriedOut(st)
+		}
 		return s.tidyHead(st)
 	case record.Append, record.SetRange, record.AddFloat, record.SetScore, record.AddScore:
 		return s.edit(st)

@@ -8,13 +8,13 @@ import (
 )
 
 // shelve comes before a write replaces a row's expired ones; see record/shelf.go. Only an island that is cut off can have renewed
-// them, and only the collection that it had as it left. So a member needs one shelf for each parting, however often it expires.
+// them, and only the collection that it had as it left, or that a file has brought it. So a member needs one shelf for each parting, however often it expires.
 func (s *sequencer) shelve(st *step, o *opened, row record.State) {
 	if s.Parting == nil || s.Parting() == 0 || s.Level < level.Revival.Level || o.kind == record.TypeStream { // no entry is written twice
 		return
 	}
 	for i, expired := range o.head.Expired(o.kind, row, s.write(st.writer)) {
-		op := record.ShelfOp(st.op.Key, s.Parting()+uint64(s.next.Origin), i, expired)
+		op := record.ShelfOp(st.op.Key, s.Parting()+uint64(s.next.Origin)+s.carriedOut, i, expired)
 		switch a := &s.ahead; {
 		case !s.Latest(op.Key).Meets(&op):
 		case len(op.Value) > record.MaxShelfBytes: // a needless conflict is better than a record that no node can read
@@ -27,6 +27,13 @@ func (s *sequencer) shelve(st *step, o *opened, row record.State) {
 			s.fillShelf(&step{op: op, writer: st.writer})
 		}
 	}
+}
+
+// noteCarriedOut runs a CarriedOutOp. No record need keep it, since the next host has shelves of its own.
+func (s *sequencer) noteCarriedOut(st *step) record.Result {
+	s.carriedOut = uint64(record.Digest(s.carriedOut).With(1))
+	s.add(st.op.Key, record.State{}, nil)
+	return record.Result{}
 }
 
 func (s *sequencer) fillShelf(st *step) {

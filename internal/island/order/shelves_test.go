@@ -101,12 +101,12 @@ func TestAWriteOverMuchExpiredDataRunsAndKeepsItForARenewal(t *testing.T) {
 	}
 }
 
-// A carried file gives the other site a newer collection with no new parting, so the member's one shelf is taken.
-func TestOpenAMemberRenewedAfterACarriedFileIsLostAtItsSecondExpiry(t *testing.T) {
-	x, _ := tell(strings.Split("a parts; a put hash f; "+expiresAtA+"a put hash f; a put hash g; b meets a; b EXPIRE 999; "+
+// A carried file gives the other site a newer collection, though no node has left since the member's first shelf.
+func TestAMemberRenewedAfterACarriedFileOutlastsItsSecondExpiry(t *testing.T) {
+	x, problem := tell(strings.Split("a parts; a put hash f; "+expiresAtA+"a put hash f; a put hash g; a packs; b meets a; b EXPIRE 999; "+
 		expiresAtA+"a put hash f; a meets b; a tidies", ";"))
 	a := x.sites["a"]
-	if shown, _ := a.shown(); shown != 4+8 || a.listed != 0 {
-		t.Errorf("it shows %d and lists %d: if it lists the write 2, %s", shown, a.listed, ifMended)
+	if shown, _ := a.shown(); shown != 4+8 || a.listed != 2 || problem != "" {
+		t.Errorf("it shows %d and lists %d; %s", shown, a.listed, problem)
 	}
 }

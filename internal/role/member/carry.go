@@ -100,7 +100,13 @@ func (n *Node) caughtUpFor(c *Carry) bool {
 // CarryOut makes a file of all that the island has.
 func (n *Node) CarryOut(now time.Duration) *Carry {
 	c := n.beginCarry(now)
+	n.oweCarryWord(now)
+	var packed *carry.Outgoing
 	c.advance = func(now time.Duration) error {
+		if packed != nil && !n.awaitsCarryWord() {
+			c.File = packed
+			c.enter(now, carry.Reading)
+		}
 		if c.Step != carry.CatchingUp {
 			return nil
 		}
@@ -118,9 +124,9 @@ func (n *Node) CarryOut(now time.Duration) *Carry {
 				return
 			}
 			// Only now, so that it names every node, user and level that the records rest on.
-			c.File = carry.NewOutgoing(n.cfg.Secret, n.env.Rand, carry.Manifest{Level: n.Level().Mesh, Node: n.cfg.ID, Site: n.cfg.Site, MeshTime: n.clock.Now(now),
+			packed = carry.NewOutgoing(n.cfg.Secret, n.env.Rand, carry.Manifest{Level: n.Level().Mesh, Node: n.cfg.ID, Site: n.cfg.Site, MeshTime: n.clock.Now(now),
 				Levels: n.levels.Export(), Directory: n.mesh.ExportDirectory(), Users: n.Users(), StoreBytes: n.replica.Store().Stats().Bytes}, p)
-			c.enter(now, carry.Reading)
+			n.oweCarryWord(now)
 		})
 		return nil
 	}

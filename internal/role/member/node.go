@@ -117,6 +117,7 @@ type Node struct {
 	hostLog    hostLog
 	mergeLog   mergeLog
 	carries    []*Carry
+	carryWord  carryWord
 	refusal    refusal // the last of a link
 
 	duty      duty // nil unless host or standby of the followed epoch

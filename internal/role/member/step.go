@@ -37,6 +37,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepReturns(now)
 	n.stepLenders(now)
 	n.stepCarries(now)
+	n.stepCarryWord(now)
 	n.stepOffsite(now)
 	n.sentTo = n.sourceAt(now)
 	next = n.front.Step(now, n.sentTo, n.hopeless.Load())

@@ -419,6 +419,7 @@ By the name of the file.
 - [A grant from a new disk beat a revocation](bugs/new-disk-beat-a-revocation.md)
 - [A group that was made anew or rewound skipped entries](bugs/new-group-skipped-entries-after-a-merge.md)
 - [A new hub cut caches off from their keeper](bugs/new-hub-cut-off-a-keeper.md)
+- [New addresses stopped a site's writes for 6 s](bugs/new-subnet-stopped-writes.md)
 - [With every node wiped, no tool pointed to `recover`](bugs/no-word-of-recover.md)
 - [A host's crash cost a second more when the tree turned round](bugs/offer-lost-as-the-tree-turned.md)
 - [Small writes to keys with large values or losers were refused for ever](bugs/old-data-refused-writes.md)

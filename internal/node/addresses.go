@@ -83,20 +83,39 @@ func advertised(ctx context.Context, given []string, local netip.AddrPort) ([]ne
 	return found, err
 }
 
-// watchAddresses tells the core as interfaces come and go, and as names resolve anew.
+// watchAddresses tells the core and the beacons as interfaces come and go, and as this node's names resolve anew.
+// It must hear of a new address at once: the search for the others has only 2 s before a split is real.
 func (l *loop) watchAddresses(ctx context.Context, cfg Config) {
-	addresses, seeds := l.addresses, l.seeds
+	changed, err := interfaceChanges(ctx)
+	if err != nil {
+		cfg.Log.Warn("cannot watch this machine's interfaces, so a new address is noticed late", "error", err)
+	}
+	addresses, setLANs := l.addresses, l.beaconsFor(ctx, cfg)
 	for tick := time.Tick(addressRecheck); ; {
-		l.setLANs(ctx, cfg, addresses)
+		setLANs(addresses)
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
+		case <-changed:
+			time.Sleep(interfaceGap)
 		}
 		if found, err := advertised(ctx, cfg.Advertise, l.udp.local); isNews(addresses, found, err) {
 			addresses = found
 			cfg.Log.Info("addresses changed", "addresses", found)
 			l.post(func(time.Duration) { l.node.SetAddresses(found) })
+		}
+	}
+}
+
+// watchSeeds tells the core as their names resolve anew. That can take long, most of all when the network has changed.
+func (l *loop) watchSeeds(ctx context.Context, cfg Config) {
+	seeds := l.seeds
+	for tick := time.Tick(addressRecheck); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
 		}
 		if found, err := l.resolveSeeds(ctx, cfg.Seeds); isNews(seeds, found, err) {
 			seeds = found

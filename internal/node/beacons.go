@@ -67,28 +67,61 @@ func listenForBeacons(ctx context.Context) (net.PacketConn, error) {
 	return shared.ListenPacket(ctx, "udp", ":"+strconv.Itoa(beacon.Port))
 }
 
-// setLANs is for watchAddresses. The beacons start once there is a network for them.
-func (l *loop) setLANs(ctx context.Context, cfg Config, advertised []netip.AddrPort) {
-	if !cfg.Beacons {
-		return
+// beaconsFor returns a function that takes the advertised addresses. The beacons start once there is a network for them.
+func (l *loop) beaconsFor(ctx context.Context, cfg Config) func(advertised []netip.AddrPort) {
+	var latest chan lans
+	return func(advertised []netip.AddrPort) {
+		if !cfg.Beacons {
+			return
+		}
+		found := findLANs(advertised, l.udp.local.Addr())
+		if latest == nil {
+			if len(found) == 0 {
+				return
+			}
+			latest = make(chan lans, 1)
+			go l.findPeers(ctx, cfg, latest)
+		}
+		select {
+		case <-latest: // it is out of date
+		default:
+		}
+		latest <- found
 	}
-	found := findLANs(advertised, l.udp.local.Addr())
-	if (len(found) > 0 || l.lans.Load() != nil) && l.lans.Swap(&found) == nil {
-		go l.findPeers(ctx, cfg)
+}
+
+type heardBeacon struct {
+	from   netip.Addr
+	packet []byte
+}
+
+// readBeacons passes on what comes to conn, until ctx ends.
+func readBeacons(ctx context.Context, conn net.PacketConn, heard chan<- heardBeacon) {
+	for ctx.Err() == nil {
+		packet := make([]byte, beacon.Size+1)
+		if size, from, err := conn.ReadFrom(packet); err == nil {
+			select {
+			case heard <- heardBeacon{from.(*net.UDPAddr).AddrPort().Addr().Unmap(), packet[:size]}:
+			case <-ctx.Done():
+			}
+		}
 	}
 }
 
 // findPeers sends and hears beacons until ctx ends. It has one question at most in the loop's inbox, however many come.
-func (l *loop) findPeers(ctx context.Context, cfg Config) {
+func (l *loop) findPeers(ctx context.Context, cfg Config, latest <-chan lans) {
 	conn, err := listenForBeacons(ctx)
 	if err != nil {
 		cfg.Log.Warn("cannot listen for beacons, so new nodes need a seed", "error", err)
 		return
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
+	heard := make(chan heardBeacon)
+	go readBeacons(ctx, conn, heard)
 	var random rand.ChaCha8
+	var networks lans
 	finder := beacon.New(beacon.Config{Secret: cfg.Secret, OldSecret: cfg.OldSecret, Boot: l.node.Boot(), Port: l.udp.local.Port(), Rand: &random,
-		Send: func(from netip.Addr, packet []byte) { l.lans.Load().broadcast(from, packet) },
+		Send: func(from netip.Addr, packet []byte) { networks.broadcast(from, packet) },
 		Dial: func(to netip.AddrPort) { l.post(func(now time.Duration) { l.node.Dial(now, to) }) },
 		InIsland: func(boot uint64) bool {
 			answer := make(chan bool, 1)
@@ -100,15 +133,18 @@ func (l *loop) findPeers(ctx context.Context, cfg Config) {
 				return true
 			}
 		}})
-	packet := make([]byte, beacon.Size+1)
-	for ctx.Err() == nil {
+	for {
 		reseed(&random)
-		finder.SetNetworks(slices.SortedFunc(maps.Keys(*l.lans.Load()), netip.Prefix.Compare))
 		now, island := bootTime(), l.node.Status()
 		next := finder.Step(now, island.Members == 1 || island.Blank || island.Absent > 0)
-		_ = conn.SetReadDeadline(time.Now().Add(next - now)) // it fails only once closed
-		if size, from, err := conn.ReadFrom(packet); err == nil {
-			finder.Receive(bootTime(), from.(*net.UDPAddr).AddrPort().Addr().Unmap(), packet[:size])
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(next - now):
+		case networks = <-latest:
+			finder.SetNetworks(bootTime(), slices.SortedFunc(maps.Keys(networks), netip.Prefix.Compare))
+		case b := <-heard:
+			finder.Receive(bootTime(), b.from, b.packet)
 		}
 	}
 }

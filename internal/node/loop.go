@@ -40,7 +40,6 @@ type loop struct {
 
 	addresses, seeds []netip.AddrPort      // at boot
 	seedErr          atomic.Pointer[error] // of the last lookup
-	lans             atomic.Pointer[lans]  // nil until the beacons start
 	closed           atomic.Bool
 	drained          bool // the app port has closed, and answered its last command
 

@@ -140,6 +140,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	})
 	helpers.Go(func() { node.traffic.Run(ctx) })
 	helpers.Go(func() { l.watchAddresses(ctx, cfg) })
+	helpers.Go(func() { l.watchSeeds(ctx, cfg) })
 	go l.watchRoom(ctx, cfg) // a hung disk must not hold up a stop
 	var pages enlarger
 	err = l.run(func(now time.Duration) {

@@ -26,7 +26,7 @@ func TestASeedIsFoundThoughTheFirstNameServerIsDead(t *testing.T) {
 		l := &loop{inbox: newMailbox[event](), udp: booted.udp, addresses: booted.addresses}
 		ctx, cancel := context.WithTimeout(t.Context(), 3*addressRecheck)
 		defer cancel()
-		l.watchAddresses(ctx, Config{Seeds: []string{"hq-0"}, Log: slog.New(slog.DiscardHandler)})
+		l.watchSeeds(ctx, Config{Seeds: []string{"hq-0"}, Log: slog.New(slog.DiscardHandler)})
 		if news := len(l.inbox.take()); news != 1 {
 			t.Errorf("the loop got %d changes of seeds", news)
 		}

@@ -11,8 +11,8 @@ import (
 const (
 	// period is the least time between a node's beacons on one network.
 	period = 2 * time.Second
-	// spread is the span in which each node draws its moment, so that the first to speak can silence the others.
-	spread = time.Second
+	// On a new network the others may all be out of reach, and must be found before their split is real. So it begins at firstPeriod.
+	firstPeriod = 300 * time.Millisecond
 )
 
 // Config is fixed for the life of a Finder.
@@ -41,10 +41,17 @@ type Finder struct {
 
 type network struct {
 	own     netip.Prefix // with this node's address
+	since   time.Duration
+	spread  time.Duration // the span in which each node draws its moment, so that the first to speak can silence the others
 	planned bool
 	inTurn  bool // dueAt follows a beacon of the island
 	dueAt   time.Duration
 	heard   strangers // since this node last spoke
+}
+
+// pace is the network's period, which grows with its age.
+func (n *network) pace(now time.Duration) time.Duration {
+	return min(max(now-n.since, firstPeriod), period)
 }
 
 // strangers keeps one of its callers, drawn at random, so that those which cannot link do not hide the rest.
@@ -63,11 +70,11 @@ func New(cfg Config) *Finder {
 }
 
 // SetNetworks takes this node's addresses, each with the length of its network's prefix.
-func (f *Finder) SetNetworks(addresses []netip.Prefix) {
+func (f *Finder) SetNetworks(now time.Duration, addresses []netip.Prefix) {
 	f.networks = slices.DeleteFunc(f.networks, func(n *network) bool { return !slices.Contains(addresses, n.own) })
 	for _, own := range addresses {
 		if f.networkOf(own.Addr()) == nil {
-			f.networks = append(f.networks, &network{own: own})
+			f.networks = append(f.networks, &network{own: own, since: now})
 		}
 	}
 }
@@ -88,7 +95,8 @@ func (f *Finder) Receive(now time.Duration, from netip.Addr, packet []byte) {
 		switch c, ok := k.open(from, packet); {
 		case !ok || n == nil || c.Boot == f.Boot:
 		case f.InIsland(c.Boot):
-			n.planned, n.inTurn, n.dueAt = true, true, now+period+f.turnAfter(c.Boot)
+			n.spread = n.pace(now) / 2
+			n.planned, n.inTurn, n.dueAt = true, true, now+n.pace(now)+f.turnAfter(c.Boot, n.spread)
 		default:
 			if n.heard.count++; f.Rand.Uint64()%n.heard.count == 0 {
 				n.heard.chosen = c
@@ -99,7 +107,7 @@ func (f *Finder) Receive(now time.Duration, from netip.Addr, packet []byte) {
 
 // turnAfter is this node's moment in the spread. The runs of all nodes stand in a ring, and the next one after the
 // last speaker comes first. On this scale the first two are about as far apart in a large island as in a small one.
-func (f *Finder) turnAfter(speaker uint64) time.Duration {
+func (f *Finder) turnAfter(speaker uint64, spread time.Duration) time.Duration {
 	const scatter, steps = 0x9e3779b97f4a7c15, 16
 	distance := math.Log2(float64((f.Boot-speaker)*scatter - 1))
 	return time.Duration(float64(spread) * max(distance-(64-steps), 0) / steps)
@@ -109,7 +117,8 @@ func (f *Finder) turnAfter(speaker uint64) time.Duration {
 func (f *Finder) Step(now time.Duration, seeking bool) (next time.Duration) {
 	next = now + period
 	for _, n := range f.networks {
-		if n.heard.count > 0 && now >= n.due() && f.InIsland(n.heard.chosen.Boot) {
+		pace := n.pace(now)
+		if next = min(next, now+pace); n.heard.count > 0 && now >= n.due() && f.InIsland(n.heard.chosen.Boot) {
 			n.heard = strangers{}
 		}
 		if !seeking && n.heard.count == 0 {
@@ -117,11 +126,12 @@ func (f *Finder) Step(now time.Duration, seeking bool) (next time.Duration) {
 			continue
 		}
 		if !n.planned {
-			n.planned, n.dueAt = true, n.dueAt+max(now-n.due(), 0)+time.Duration(f.Rand.Uint64()%uint64(spread))
+			n.planned, n.dueAt = true, n.dueAt+max(now-n.due(), 0)+time.Duration(f.Rand.Uint64()%uint64(pace/2))
 		}
 		if now >= n.due() {
 			f.speak(n)
-			n.inTurn, n.dueAt, n.heard = true, now+period+spread, strangers{}
+			n.spread = pace / 2
+			n.inTurn, n.dueAt, n.heard = true, now+pace+n.spread, strangers{}
 		}
 		next = min(next, n.due())
 	}
@@ -131,7 +141,7 @@ func (f *Finder) Step(now time.Duration, seeking bool) (next time.Duration) {
 // due puts a node that has heard a stranger ahead of the rest, which may be out of that one's range.
 func (n *network) due() time.Duration {
 	if n.heard.count > 0 && n.inTurn {
-		return n.dueAt - spread
+		return n.dueAt - n.spread
 	}
 	return n.dueAt
 }

@@ -43,7 +43,7 @@ func (l *lan) add(secret, old string) *node {
 			l.beacons, l.flying = l.beacons+1, append(l.flying, flight{from, packet})
 		},
 		Dial: func(to netip.AddrPort) { l.dials++; join(n, l.nodes[to.Port()]) }})
-	n.SetNetworks([]netip.Prefix{netip.PrefixFrom(n.addr, 16)})
+	n.SetNetworks(l.now, []netip.Prefix{netip.PrefixFrom(n.addr, 16)})
 	l.nodes = append(l.nodes, n)
 	return n
 }
@@ -181,6 +181,20 @@ func TestIslandsMeetByAnyPairThatIsInRange(t *testing.T) {
 			if l.run(c.limit); ours[0].island != theirs[0].island {
 				t.Errorf("islands of %v have not met by %v in %v", c.sizes, inRange, c.limit)
 			}
+		}
+	}
+}
+
+// They get their addresses one after another, so the later ones miss the first beacons. A split is real after 2 s.
+func TestNodesThatGetNewAddressesMeetBeforeTheirSplitIsReal(t *testing.T) {
+	for _, count := range []int{4, 30, 100} {
+		l := &lan{missing: true, now: time.Hour}
+		for range count {
+			l.add("secret", "")
+			l.run(max(600*time.Millisecond/time.Duration(count), tick))
+		}
+		if l.run(time.Second); len(*l.nodes[0].island) != count {
+			t.Errorf("%d of %d nodes have met", len(*l.nodes[0].island), count)
 		}
 	}
 }

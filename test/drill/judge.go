@@ -41,9 +41,8 @@ func (d *drill) judge(end ending, changes []mesh.Change) {
 	for _, node := range d.nodes {
 		run.Nodes = append(run.Nodes, node.ID)
 	}
-	run.Detours = detours(run)
-	for node, spans := range run.Detours {
-		run.Detours[node] = append(spans, f.Detours(node, 2*statusInterval)...)
+	for node := range d.nodes {
+		run.Detours = append(run.Detours, f.Detours(node))
 	}
 	run.Slowed = make([][]check.Span, len(d.nodes))
 	for _, a := range f.Ailments() {
@@ -84,22 +83,6 @@ func (d *drill) judge(end ending, changes []mesh.Change) {
 			f.ConflictedKeys += min(len(entry.History), 1)
 		}
 	}
-}
-
-// detours gives the times in which a restarted keeper may have served through another.
-// That can be too short for a drill to see, so it allows as long as a merge may take.
-func detours(run *check.Run) [][]check.Span {
-	spans := make([][]check.Span, len(run.Keepers))
-	for node, keeps := range run.Keepers {
-		for _, start := range run.Starts {
-			for _, kept := range keeps {
-				if start.Node == node && kept.From <= start.At && start.At < kept.To {
-					spans[node] = append(spans[node], check.Span{From: start.At, To: min(start.At+settleLimit, kept.To)})
-				}
-			}
-		}
-	}
-	return spans
 }
 
 func (d *drill) judgeCrashes(crashes []mesh.Crash) {

@@ -34,6 +34,7 @@ func (d *drill) watch(ctx context.Context, generator *load.Generator, nodes []in
 			var reads readMeter
 			spread := statusInterval * time.Duration(index) / time.Duration(len(d.nodes))
 			for pause := spread; load.Sleep(ctx, pause); pause = statusInterval {
+				asked := d.now()
 				status, err := c.Status()
 				if err != nil {
 					if reads = (readMeter{}); ctx.Err() == nil {
@@ -42,7 +43,7 @@ func (d *drill) watch(ctx context.Context, generator *load.Generator, nodes []in
 					continue
 				}
 				generator.SetRole(index, status.Role)
-				w.note(index, report.Sighting{At: d.now(), Status: status}, reads.sample(c, status.Host == node.ID))
+				w.note(index, report.Sighting{At: d.now(), Status: status, Until: asked}, reads.sample(c, status.Host == node.ID))
 			}
 		})
 	}
@@ -55,10 +56,12 @@ func (w *watcher) note(node int, s report.Sighting, hostReads int64) {
 	w.hostReadsPeak = max(w.hostReadsPeak, hostReads)
 	s.Members = 0 // it changes often, and no figure uses it
 	if w.onlyRoles {
-		s.Status = load.Status{Role: s.Role, HasCopy: s.HasCopy}
+		s.Status = load.Status{Role: s.Role, HasCopy: s.HasCopy, Detours: s.Detours}
 	}
 	if seen := w.sightings[node]; len(seen) == 0 || seen[len(seen)-1].Status != s.Status {
 		w.sightings[node] = append(seen, s)
+	} else {
+		seen[len(seen)-1].Until = s.Until
 	}
 }
 

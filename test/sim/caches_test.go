@@ -268,9 +268,13 @@ func TestAKeeperThatServedThroughAnotherDoesNotFallBackOnItsOldCopy(t *testing.T
 		if !b.RunUntil(time.Second, func() bool { return b.Machine("b-0").Node.Detouring() && b.values(b.Machine("b-0"), "other") != nil }) {
 			b.t.Fatalf("b-0 serves nothing:%s", b.Describe())
 		}
+		during := b.Machine("b-0").Node.Status().Detours
 		b.Run(200 * time.Millisecond)
 		b.Do("{do: split, sides: [[a], [b]]}")
 		b.waivesOnlyInARealSplit("b-0", "k", "new")
+		if after := b.Machine("b-0").Node.Status().Detours; during%2 != 1 || after <= during {
+			b.t.Errorf("its count of detours was %d in one, and %d after it", during, after)
+		}
 		b.save("b-0", addOne)
 		b.Do("{do: heal}")
 		b.repays("b-0", "k", "new")

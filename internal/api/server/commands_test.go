@@ -74,7 +74,7 @@ func TestAtollCommands(t *testing.T) {
 	c := f.dial()
 	c.script("HELLO 3", "{...", "ATOLL.RECEIPT", "nil", "SET k old", "+OK",
 		"ATOLL.RECEIPT", "{epoch e1 host n2 standby n3}",
-		"ATOLL.STATUS", "{node n1 site hq role keeper host n2 standby n3 epoch e1 members :3 has_copy :1}")
+		"ATOLL.STATUS", "{node n1 site hq role keeper host n2 standby n3 epoch e1 members :3 has_copy :1 detours :0}")
 	loser := f.store.Inspect([]byte("k")).Version
 	f.apply(record.Op{Kind: record.Set, Key: []byte("k"), Value: []byte("new")}, frontier.Dot{Origin: 2, Seq: 1}, record.State{})
 	c.script("ATOLL.GET k", "{value new version "+f.store.Inspect([]byte("k")).Version+" conflicts :1}",

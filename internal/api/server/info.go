@@ -19,7 +19,7 @@ const redisVersion = "7.2.0"
 
 func (c *conn) status([][]byte) {
 	status := c.server.backend.Status()
-	c.out.Map(8)
+	c.out.Map(9)
 	c.textField("node", status.Node)
 	c.textField("site", status.Site)
 	c.textField("role", status.Role)
@@ -28,6 +28,7 @@ func (c *conn) status([][]byte) {
 	c.textField("epoch", status.Epoch)
 	c.intField("members", int64(status.Members))
 	c.intField("has_copy", int64(bit(status.Joined)))
+	c.intField("detours", int64(status.Detours))
 }
 
 func (c *conn) info(args [][]byte) {

@@ -7,10 +7,12 @@ type Summary struct {
 	// Host, Standby and Epoch are "" unless the node has confirmed an open epoch.
 	Host, Standby, Epoch string
 	Members, Absent      int // the known nodes in its island, and outside it
-	Ready, Joined        bool
-	Settled              bool // no change of role or standby is due or under way
-	Blank                bool // it has an island, in which no node remembers a host
-	Seeking              bool // it has just started, and may be about to meet nodes that it knows
-	Expecting            bool // the same, even if it has a host, which may have just started too
-	Unmet                bool // it started empty, and has met no node that has had a host
+	// Detours counts each start and each end of serving through another in spite of a whole copy, so it is odd during one.
+	Detours       int
+	Ready, Joined bool
+	Settled       bool // no change of role or standby is due or under way
+	Blank         bool // it has an island, in which no node remembers a host
+	Seeking       bool // it has just started, and may be about to meet nodes that it knows
+	Expecting     bool // the same, even if it has a host, which may have just started too
+	Unmet         bool // it started empty, and has met no node that has had a host
 }

@@ -106,7 +106,14 @@ func (n *Node) publishStatus() {
 		s.Host, s.Standby, s.Epoch = o.Epoch.Host, o.Standby, n.epochText
 	}
 	n.served.Store(s.Host != "" && n.source().Node != "" || n.standstill.Keeper(n.steppedAt) != "")
-	if old := n.status.Load(); old == nil || *old != s {
+	old := n.status.Load()
+	if old != nil {
+		s.Detours = old.Detours
+	}
+	if n.Detouring() != (s.Detours%2 == 1) {
+		s.Detours++
+	}
+	if old == nil || *old != s {
 		n.status.Store(new(s))
 	}
 }

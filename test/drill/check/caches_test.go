@@ -48,6 +48,11 @@ var cacheCases = []storyCase{
 		s.each(incr(40, c, 1, 1))
 		s.end(Preload, 5)
 	}},
+	{"a read gives what its node showed to another session", SessionForward, func(s *story, wrong bool) {
+		s.detour(incr(20, a, 4, 4), peek(30.5, c, 4))
+		s.each(peek(40, c, pick[Value](wrong, 4, 0)))
+		s.end(Preload, 4)
+	}},
 	{"an increment builds on what its node showed through another", OneOrder, func(s *story, wrong bool) {
 		s.detour(incr(20, a, 4, 4), peek(30.5, c, 4))
 		s.each(incr(40, c, 1, pick[Value](wrong, 5, 1)))

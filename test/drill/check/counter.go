@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // counter checks a key that is incremented. Deltas are positive, so a state
@@ -16,6 +17,7 @@ type counter struct {
 	exact  bool
 	totals []rungTotal // by rung
 	saved  []int32
+	ended  []int32
 	twins  map[int32]int32 // see findTwins
 }
 
@@ -65,7 +67,7 @@ func (c *counter) check() {
 		c.checkAnswer(int32(i), last)
 		last = int32(i)
 	}
-	c.checkDetours()
+	c.checkNodes()
 	c.checkResults()
 	c.eachFinal(c.checkFinal)
 }
@@ -130,29 +132,49 @@ func (c *counter) checkAnswer(i, last int32) {
 	}
 }
 
-// checkDetours checks that a node's increments build on what it has shown through
-// another keeper since it started, though it may not hold that.
-func (c *counter) checkDetours() {
+// checkNodes checks that each answer includes the highest total that its node has shown
+// since it started, on any connection, and through whichever keeper.
+func (c *counter) checkNodes() {
 	c.saved = c.saved[:0]
-	for _, w := range c.writes[1:] {
-		if node := int(c.steps[w.step].Node); w.saved && node < len(c.detours) && len(c.detours[node]) > 0 {
-			c.saved = append(c.saved, w.step)
+	for i := range c.steps {
+		if c.steps[i].Outcome == OK {
+			c.saved = append(c.saved, int32(i))
 		}
 	}
-	for i := 0; len(c.saved) > 0 && i < len(c.steps); i++ {
-		read := &c.steps[i]
-		if read.Kind != Get || read.Outcome != OK || read.Value <= c.base || !c.tookDetour(read.Op) {
+	by := func(at func(*step) time.Duration) func(a, b int32) int {
+		return func(a, b int32) int {
+			sa, sb := &c.steps[a], &c.steps[b]
+			return cmp.Or(cmp.Compare(sa.Node, sb.Node), cmp.Compare(at(sa), at(sb)), cmp.Compare(a, b))
+		}
+	}
+	c.ended = append(c.ended[:0], c.saved...)
+	slices.SortFunc(c.saved, by(func(s *step) time.Duration { return s.Start }))
+	slices.SortFunc(c.ended, by(func(s *step) time.Duration { return s.End }))
+	highest, next := int32(none), 0
+	sameRun := func(a, b *step) bool {
+		return a.Node == b.Node && !slices.ContainsFunc(c.starts[a.Node], func(at time.Duration) bool { return a.Start <= at && at <= b.End })
+	}
+	for _, i := range c.saved {
+		s := &c.steps[i]
+		for ; next < len(c.ended); next++ {
+			e := &c.steps[c.ended[next]]
+			if e.Node > s.Node || e.Node == s.Node && e.End >= s.Start {
+				break
+			}
+			if highest == none || !sameRun(&c.steps[highest], e) || e.Value > c.steps[highest].Value {
+				highest = c.ended[next]
+			}
+		}
+		if highest == none {
 			continue
 		}
-		for _, k := range c.saved {
-			s := &c.steps[k]
-			if s.Node != read.Node || s.Start <= read.End || c.keeps(c.before(s), c.before(read), read.End) {
-				continue
+		if shown := &c.steps[highest]; shown.Value > c.base && sameRun(shown, s) && !c.keeps(c.before(s), shown.Value-c.base, shown.End) {
+			broken := SessionForward
+			if s.Kind == Incr {
+				broken = OneOrder
 			}
-			if !slices.ContainsFunc(c.Starts, func(st Start) bool { return st.Node == int(s.Node) && read.End <= st.At && st.At <= s.End }) {
-				c.violate(OneOrder, s.End, "%v lacks part of what its node showed in %v", c.tell(k), c.tell(int32(i)))
-				return
-			}
+			c.violate(broken, s.End, "%v lacks part of what its node showed in %v", c.tell(i), c.tell(highest))
+			return
 		}
 	}
 }

@@ -75,6 +75,8 @@ func TestASiteFarBehindRejoinsOverAThinLinkThatDrops(t *testing.T) {
 	}
 }
 
+func TestASiteThatLeftTheFeedIsCutOff(t *testing.T) { runDrill(t, "thin-then-cut") }
+
 // This is an expected failure: at a split or a heal, writes wait over 5 s. All other promises must hold.
 // It needs a machine of 32 cores to itself, so it runs before the other drills.
 func TestNoWriteWaitsOver5SecondsAtFullSize(t *testing.T) {

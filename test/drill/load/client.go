@@ -146,7 +146,8 @@ const (
 type Status struct {
 	Role, Host, Standby, Epoch string
 	Members                    int
-	HasCopy                    bool // a whole one, though its role is Cache while it serves through another
+	HasCopy                    bool // a whole one, though its role may be Cache while it serves through another
+	Detours                    int  // odd while it does, and higher after each start and end of that
 }
 
 // Status asks the node how it sees its island.
@@ -154,8 +155,9 @@ func (c *Client) Status() (Status, error) {
 	r, err := c.do("ATOLL.STATUS")
 	text := func(name string) string { return string(r.field(name).text) }
 	members, _ := strconv.Atoi(text("members"))
+	detours, _ := strconv.Atoi(text("detours"))
 	return Status{Role: text("role"), Host: text("host"), Standby: text("standby"), Epoch: text("epoch"), Members: members,
-		HasCopy: text("has_copy") == "1"}, err
+		HasCopy: text("has_copy") == "1", Detours: detours}, err
 }
 
 // Info is one field of INFO, or "" if the node has no such field.

@@ -3,6 +3,7 @@ package report
 import (
 	"reflect"
 	"testing"
+	"time"
 
 	"atoll/test/drill/check"
 	"atoll/test/drill/emulator"
@@ -49,7 +50,7 @@ func TestRolesFollowSightingsAndLostDisks(t *testing.T) {
 	f.Starts[0].DiskLost = true
 	f.Steps[1].Events[0].Node, f.Steps[1].Events[0].Disk = "pier-2", scenario.DiskEmpty
 	keeper, cache := load.Status{Role: load.Keeper}, load.Status{Role: load.Cache}
-	f.Sightings[8] = []Sighting{{100 * ms, keeper}, {At: 10 * s}, {15 * s, cache}, {21 * s, keeper}, {30 * s, cache}}
+	f.Sightings[8] = []Sighting{{At: 100 * ms, Status: keeper}, {At: 10 * s}, {At: 15 * s, Status: cache}, {At: 21 * s, Status: keeper}, {At: 30 * s, Status: cache}}
 	f.Usage = make([]mesh.Usage, 9)
 	f.Usage[8], f.Usage[2] = mesh.Usage{PeakRSS: 9 << 20, DiskWritten: 5 << 20}, mesh.Usage{PeakRSS: 2 << 20, DiskWritten: 1 << 20}
 	f.Log.OtherReads.Add(job(8, 25*s, 1*s, load.Done))
@@ -64,15 +65,43 @@ func TestRolesFollowSightingsAndLostDisks(t *testing.T) {
 	}
 }
 
+func seenAs(role string, detours int, at, until time.Duration) Sighting {
+	return Sighting{at, load.Status{Role: role, HasCopy: true, Detours: detours}, until}
+}
+
 func TestANodeThatServesThroughAnotherIsStillAKeeper(t *testing.T) {
-	through := load.Status{Role: load.Cache, HasCopy: true}
-	f := Facts{Sightings: [][]Sighting{{{0, load.Status{Role: load.Keeper, HasCopy: true}}, {5 * s, through}, {At: 6 * s}, {7 * s, through},
-		{9 * s, load.Status{Role: load.Keeper, HasCopy: true}}, {20 * s, load.Status{Role: load.Cache}}}}}
+	f := Facts{Sightings: [][]Sighting{{seenAs(load.Keeper, 0, 0, 4*s), seenAs(load.Cache, 1, 5*s, 5*s), {At: 6 * s}, seenAs(load.Cache, 1, 7*s, 8*s),
+		seenAs(load.Keeper, 2, 9*s, 19*s), {At: 20 * s, Status: load.Status{Role: load.Cache, Detours: 2}}}}}
 	if got := f.Keepers()[0]; !reflect.DeepEqual(got, []check.Span{{To: 20 * s}}) {
 		t.Errorf("it keeps a copy in %v", got)
 	}
-	if got := f.Detours(0, s); !reflect.DeepEqual(got, []check.Span{{From: 4 * s, To: 9 * s}}) {
+	if got := f.Detours(0); !reflect.DeepEqual(got, []check.Span{{From: 4 * s, To: 9 * s}}) {
 		t.Errorf("it serves through another in %v", got)
+	}
+}
+
+func TestADetourIsKnownByItsCountAlone(t *testing.T) {
+	seen := func(detours int, at, until time.Duration) Sighting { return seenAs(load.Keeper, detours, at, until) }
+	for name, c := range map[string]struct {
+		sightings []Sighting
+		restart   bool // at 10 s
+		want      []check.Span
+	}{
+		"seen late":             {[]Sighting{seen(0, 0, s), seen(1, 4*s, 9*s)}, false, []check.Span{{From: s, To: never}}},
+		"between two questions": {[]Sighting{seen(0, 0, s), seen(2, 4*s, 9*s)}, false, []check.Span{{From: s, To: 4 * s}}},
+		"none in a pause":       {[]Sighting{seen(0, 0, s), {At: 6 * s}, seen(0, 8*s, 9*s)}, false, nil},
+		"none after a restart":  {[]Sighting{seen(0, 0, s), seen(0, 11*s, 19*s)}, true, nil},
+		"ended by a restart":    {[]Sighting{seen(0, 0, s), seen(1, 2*s, 9*s), seen(0, 11*s, 19*s)}, true, []check.Span{{From: s, To: 11 * s}}},
+		"as many after a restart": {[]Sighting{seen(0, 0, s), seen(2, 2*s, 9*s), {At: 9500 * ms}, seen(2, 11*s, 19*s)}, true,
+			[]check.Span{{From: s, To: 2 * s}, {From: 9 * s, To: 11 * s}}},
+	} {
+		f := Facts{Sightings: [][]Sighting{c.sightings}}
+		if c.restart {
+			f.Starts = []check.Start{{At: 10 * s}}
+		}
+		if got := f.Detours(0); !reflect.DeepEqual(got, c.want) {
+			t.Errorf("%s: %v, want %v", name, got, c.want)
+		}
 	}
 }
 

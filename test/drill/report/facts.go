@@ -61,6 +61,7 @@ type Traffic struct {
 type Sighting struct {
 	At time.Duration
 	load.Status
+	Until time.Duration // when the last question that had this answer was sent
 }
 
 // latest is the last item at or before t, or the first if none is.

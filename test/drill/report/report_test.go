@@ -39,7 +39,7 @@ func demoFacts(t *testing.T) *Facts {
 }
 
 func (f *Facts) sight(node int, at time.Duration, host, epoch string) {
-	f.Sightings[node] = append(f.Sightings[node], Sighting{at, load.Status{Host: host, Standby: "base-1", Epoch: epoch}})
+	f.Sightings[node] = append(f.Sightings[node], Sighting{At: at, Status: load.Status{Host: host, Standby: "base-1", Epoch: epoch}})
 }
 
 func job(node uint16, due, wait time.Duration, fate load.Fate) load.Job {

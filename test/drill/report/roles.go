@@ -17,7 +17,7 @@ func (f *Facts) Keepers() [][]check.Span {
 		for _, start := range f.Starts {
 			if start.Node == node && start.DiskLost {
 				i, _ := slices.BinarySearchFunc(sightings, start.At, func(s Sighting, at time.Duration) int { return int(s.At - at) })
-				sightings = slices.Insert(sightings, i, Sighting{start.At, load.Status{Role: load.Cache}})
+				sightings = slices.Insert(sightings, i, Sighting{At: start.At, Status: load.Status{Role: load.Cache}})
 			}
 		}
 		var spans []check.Span
@@ -38,16 +38,24 @@ func (f *Facts) Keepers() [][]check.Span {
 	return keepers
 }
 
-// Detours gives when a node said that it served through another, though it had a whole copy. Each began up to lag before it said so.
-func (f *Facts) Detours(node int, lag time.Duration) (spans []check.Span) {
-	was := false
+// Detours gives when a node may have served through another, though it had a whole copy. A busy node
+// answers late, so a change lies anywhere between the last question before it and the first answer after it.
+func (f *Facts) Detours(node int) (spans []check.Span) {
+	var last Sighting
 	for _, s := range f.Sightings[node] {
-		switch is := s.Role == load.Cache && s.HasCopy; {
-		case is && !was:
-			spans, was = append(spans, check.Span{From: s.At - lag, To: never}), true
-		case !is && was && s.Role != "":
-			spans[len(spans)-1].To, was = s.At, false
+		if s.Role == "" {
+			continue
 		}
+		// A new process counts from 0 again.
+		restarted := slices.ContainsFunc(f.Starts, func(st check.Start) bool { return st.Node == node && last.Until < st.At && st.At <= s.At })
+		changed := s.Detours != last.Detours || restarted && s.Detours > 0
+		if changed && last.Detours%2 == 0 {
+			spans = append(spans, check.Span{From: last.Until, To: never})
+		}
+		if changed && s.Detours%2 == 0 {
+			spans[len(spans)-1].To = s.At
+		}
+		last = s
 	}
 	return spans
 }

@@ -15,7 +15,7 @@ func TestASurgeIsMeasuredInItsCalmPart(t *testing.T) {
 	}
 	f := &Facts{Scenario: &scenario.Scenario{Duration: 30 * s, Sites: []scenario.Site{{Name: "a", Nodes: 2, RAMGiB: []int{8, 4}}}},
 		Log: new(load.Log), Steps: []Step{surge(5*s, 100), surge(20*s, 0)},
-		Sightings: [][]Sighting{{{0, load.Status{Host: "a-0"}}, {6 * s, load.Status{Host: "a-1"}}}}}
+		Sightings: [][]Sighting{{{Status: load.Status{Host: "a-0"}}, {At: 6 * s, Status: load.Status{Host: "a-1"}}}}}
 	for due := 5 * ms; due < 30*s; due += 10 * ms {
 		wait := ms
 		if due > 5*s && due < 21*s { // a second too long, which is allowed

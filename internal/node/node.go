@@ -142,11 +142,9 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	helpers.Go(func() { l.watchAddresses(ctx, cfg) })
 	helpers.Go(func() { l.watchSeeds(ctx, cfg) })
 	go l.watchRoom(ctx, cfg) // a hung disk must not hold up a stop
-	var pages enlarger
 	err = l.run(func(now time.Duration) {
 		srv.Changed(now)
 		tuner.step(now, l.pacer.LongJobs.Load() > 0, l.node.Store() != nil)
-		pages.step(now, l.rest.Resting())
 	})
 	if err != nil {
 		return err

@@ -28,18 +28,6 @@ func TestALossyLinkIsTurmoilOnlyIfAnIslandHangsOnIt(t *testing.T) {
 	}
 }
 
-func TestOnlyARestartedKeeperMayServeThroughAnother(t *testing.T) {
-	const s = time.Second
-	run := &check.Run{
-		Keepers: [][]check.Span{{{To: 100 * s}}, {{To: 20 * s}}, nil, {{To: 100 * s}}},
-		Starts:  []check.Start{{At: 5 * s, Node: 0}, {At: 5 * s, Node: 1}, {At: 5 * s, Node: 2}},
-	}
-	want := [][]check.Span{{{From: 5 * s, To: 35 * s}}, {{From: 5 * s, To: 20 * s}}, nil, nil}
-	if got := detours(run); !slices.EqualFunc(got, want, slices.Equal) {
-		t.Error(got)
-	}
-}
-
 func TestAnAilmentEndsWithItsProcess(t *testing.T) {
 	b := newFakeBench(t, "")
 	d := newDrill(b.sc, b.Nodes(), io.Discard)

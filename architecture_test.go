@@ -134,3 +134,14 @@ func TestTheFilesThatThePageNamesExist(t *testing.T) {
 		}
 	}
 }
+
+// To make one, Linux locks the process's memory and waits for every core. See journal/bugs/huge-pages-froze-a-node.md.
+func TestTheProductAsksForNoHugePages(t *testing.T) {
+	for name, file := range productFiles(t) {
+		for node := range ast.Preorder(file) {
+			if id, ok := node.(*ast.Ident); ok && (id.Name == "MADV_COLLAPSE" || id.Name == "MADV_HUGEPAGE") {
+				t.Errorf("%s uses %s", name, id.Name)
+			}
+		}
+	}
+}

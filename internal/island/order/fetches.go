@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
@@ -33,12 +35,17 @@ type fetch struct {
 	head    record.State      // as its request carried it
 	past    frontier.Frontier // all that the head had seen, and the host's own log
 	records frontier.Frontier // those that the host lacked
+	// informed is the host's own records since it knew of those. Each has first asked for the rows that it wrote.
+	informed frontier.Frontier
 
 	store.Roster // its Rows are nil once all have been logged
 	listed       bool
 	known        int            // so many of those
 	entries      []record.Entry // the states that are news
 	loggedAs     uint64         // the seq of the last
+
+	final    map[uint64]bool // the hashes of the members that the records will not change
+	outdated bool            // another has turned up
 
 	done                               bool
 	firstAt, wantedAt, askedAt, doneAt time.Duration
@@ -65,24 +72,46 @@ func (f *fetch) running() bool { return f != nil && !f.done }
 func (f *fetch) hasSampled(records frontier.Frontier) bool {
 	return f != nil && f.done && f.records.Covers(records)
 }
-func (f *fetch) hasBrought(records frontier.Frontier) bool { return f.hasSampled(records) && f.All }
+
+// hasBrought reports whether a fetch stands for all that some records do to a collection. No roster names a member
+// that they add and then remove, and its add can arrive alone. So each member that the host has must be accounted for.
+func (s *sequencer) hasBrought(key []byte, head *record.Head, records frontier.Frontier) bool {
+	f := s.fetches.byKey[string(key)]
+	if !f.hasSampled(records) || !f.All || f.outdated {
+		return false
+	}
+	if d := s.draftOf(key, head); d.checkedBy != f {
+		d.checkedBy, f.outdated = f, d.Len() > store.SmallCollectionBytes/store.RowOverhead
+		for name := range d.From("") {
+			if hash := xxh3.HashString(name); f.outdated {
+				break
+			} else if !f.final[hash] {
+				row := record.AppendRowKey(nil, head.Type, key, name)
+				f.final[hash], f.outdated = true, s.Scout.MayChange(row, records) && len(s.Latest(row).Past().Intersect(f.informed)) == 0
+			}
+		}
+	}
+	return !f.outdated
+}
 
 // fetch begins one for a key in some state, unless it would bring no more than the last. It gives nil if the host cannot ask.
 func (s *sequencer) fetch(key []byte, state record.State, most int) *fetch {
 	if s.Scout == nil || s.Level < level.Rosters.Level {
 		return nil
 	}
-	fs, firstAt := &s.fetches, s.now
+	fs, firstAt, informed := &s.fetches, s.now, s.from(s.builder.Next().Seq)
 	coming, _ := s.lacked(key, new(state.Head()))
 	if f := fs.byKey[string(key)]; f != nil {
-		current := f.records.Covers(coming) && state.Within(f.past) && (f.All || f.most == most && s.now < f.doneAt+recheckEvery)
+		current := !f.outdated && f.records.Covers(coming) && state.Within(f.past) && (f.All || f.most == most && s.now < f.doneAt+recheckEvery)
 		if f.wantedAt, firstAt = s.now, f.firstAt; !f.done || current {
 			return f
+		} else if f.records.Covers(coming) {
+			informed = f.informed
 		}
 	} else if fs.byKey == nil {
 		fs.byKey = map[string]*fetch{}
 	}
-	f := &fetch{key: bytes.Clone(key), most: most, head: s.carriedFor(key), past: state.Past().Union(s.from(1)), records: coming, firstAt: firstAt, wantedAt: s.now}
+	f := &fetch{key: bytes.Clone(key), most: most, head: s.carriedFor(key), past: state.Past().Union(s.from(1)), records: coming, informed: informed, firstAt: firstAt, wantedAt: s.now}
 	fs.byKey[string(key)], fs.asking, fs.woken = f, append(fs.asking, f), true
 	return f
 }
@@ -195,6 +224,12 @@ func (s *sequencer) logFetched() {
 		}
 	}
 	if s.add(f.key, state, nil); f.All {
+		f.final = map[uint64]bool{}
+		for _, row := range f.Rows {
+			if t, _, name := record.SplitRowKey(row); t == head.Type {
+				f.final[xxh3.Hash(name)] = true
+			}
+		}
 		f.Rows = nil
 	}
 	f.entries, f.loggedAs = nil, s.builder.Next().Seq-1

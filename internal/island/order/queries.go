@@ -25,8 +25,9 @@ type draftIndex struct {
 	live frontier.Frontier // of the head that it goes by
 	next uint64            // the first pending position that it has yet to look at
 
-	stored  record.Head // as the store had it
-	partial bool        // a merge has yet to bring some of the members, or to hide some
+	stored    record.Head // as the store had it
+	partial   bool        // a merge has yet to bring some of the members, or to hide some
+	checkedBy *fetch      // see hasBrought
 }
 
 // draftOf gives the members that the host has of a collection, after all that has been ordered. See wholeness for whether that is all.
@@ -34,7 +35,7 @@ func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 	d := s.indexes[string(key)]
 	if d == nil {
 		index, stored, settled := s.store.Members(key)
-		if d = (&draftIndex{index, stored.Live, s.pending.first, stored, !settled}); s.indexes == nil {
+		if d = (&draftIndex{index, stored.Live, s.pending.first, stored, !settled, nil}); s.indexes == nil {
 			s.indexes = map[string]*draftIndex{}
 		}
 		s.indexes[string(key)] = d

@@ -23,7 +23,7 @@ const (
 // wholeness judges by a head that has all that the key's request has brought.
 func (s *sequencer) wholeness(key []byte, head *record.Head) wholeness {
 	switch coming, away := s.lacked(key, head); {
-	case len(coming) > 0 && !s.fetches.byKey[string(key)].hasBrought(coming), s.draftOf(key, head).partial:
+	case len(coming) > 0 && !s.hasBrought(key, head, coming), s.draftOf(key, head).partial:
 		return merging
 	case len(away) > 0:
 		return parted

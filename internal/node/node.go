@@ -136,7 +136,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	helpers.Go(started)
 	helpers.Go(func() {
 		srv.Serve(apps)
-		l.post(func(time.Duration) { l.drained = true })
+		l.post(func(now time.Duration) { l.drained = true; l.node.Drained(now) })
 	})
 	helpers.Go(func() { node.traffic.Run(ctx) })
 	helpers.Go(func() { l.watchAddresses(ctx, cfg) })

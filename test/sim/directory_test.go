@@ -20,7 +20,7 @@ import (
 
 // stop ends a node as SIGTERM does.
 func (b bench) stop(m *Machine) {
-	m.inLoop(m.process, func() { m.Node.Retire(m.Clock()) })
+	m.inLoop(m.process, func() { m.Node.Retire(m.Clock()); m.Node.Drained(m.Clock()) })
 	b.Run(time.Millisecond)
 	b.RunUntil(6*time.Second, func() bool { return m.Node.Relieved(m.Clock()) })
 	m.Node.SayGoodbye(m.Clock())

@@ -55,6 +55,33 @@ func TestACacheThatHasRestedNamesItsLenderAgainBeforeItShowsNews(t *testing.T) {
 	})
 }
 
+func TestABusyCacheThatWasStoppedServesThroughAnotherKeeper(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("b-4", "k", "old")
+		b.set("b-4", "k", "new")
+		b.stop(b.Machine("b-4"))
+		b.startWithoutTheLender()
+		b.Run(6 * time.Second)
+		b.wantOn([]string{"b-4"}, "k", "new")
+		b.bringTheLenderBack()
+	})
+}
+
+func TestAStoppedCacheDoesNotGoBackOnItsLastAnswer(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.splitWithOld("[[a], [b]]")
+		b.set("b-4", "calm", "1")
+		b.set("b-4", "k", "new")
+		b.stop(b.Machine("b-4"))
+		b.Do("{do: split, sides: [[a, b-4], [rest]]}")
+		b.Start(b.Machine("b-4"), scenario.DiskKept)
+		b.servesOnly("b-4", "k", "new", 8*time.Second)
+		b.Do("{do: heal}")
+		b.awaitValues("k", "new")
+	})
+}
+
 // To the nodes that start, this looks like a run in which the cache went on to show a write that only b-0 had synced.
 func TestOpenABusyCacheThatCrashesRefusesWhileItsKeeperAndItsHostAreAway(t *testing.T) {
 	t.Parallel()

@@ -31,6 +31,7 @@ type lenders struct {
 
 	used     []string // since the last ForgetLenders
 	withheld []withheld
+	stopped  bool // the node's own apps get no more answers
 
 	unmet     bool // the last run's lenders may have had more than this island
 	startedAt time.Duration
@@ -54,7 +55,7 @@ func (w withheld) lender() string {
 }
 
 func (l *lenders) use(lender string) {
-	if !slices.Contains(l.used, lender) {
+	if !l.stopped && !slices.Contains(l.used, lender) {
 		l.used = append(l.used, lender)
 	}
 }
@@ -62,7 +63,7 @@ func (l *lenders) use(lender string) {
 // mayShow reports whether the results in a message could be shown now.
 func (l *lenders) mayShow(w withheld) bool {
 	w.from.lender = w.lender()
-	if len(l.used)+len(l.withheld) == 0 && l.Bequeathed != nil && w.within(l.Bequeathed()) {
+	if l.stopped || len(l.used)+len(l.withheld) == 0 && l.Bequeathed != nil && w.within(l.Bequeathed()) {
 		return true
 	}
 	l.use(w.from.lender)
@@ -91,7 +92,7 @@ func (f *Front) ForgetLenders(now time.Duration) {
 }
 
 // Stop is ForgetLenders for a node that will show no more.
-func (f *Front) Stop() { f.used = nil }
+func (f *Front) Stop() { f.used, f.stopped = nil, true }
 
 // Withholds reports whether results wait for the disk.
 func (f *Front) Withholds() bool { return len(f.withheld) > 0 }

@@ -303,12 +303,6 @@ func (n *Node) Dial(now time.Duration, addr netip.AddrPort) {
 // Err is not nil once the node must exit.
 func (n *Node) Err() error { return cmp.Or(n.err, n.mesh.Err(), n.replica.Err()) }
 
-// Close saves what is pending. The Runner must have stopped.
-func (n *Node) Close() error {
-	n.bequeathAll()
-	return n.replica.Close()
-}
-
 // applied runs for each batch once it is durable here and in the store.
 func (n *Node) applied(now time.Duration, b record.Batch) {
 	if h, ok := n.duty.(*order.Host); ok {

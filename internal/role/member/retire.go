@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/view"
 )
 
@@ -19,7 +20,16 @@ const (
 func (n *Node) Retire(now time.Duration) {
 	n.role.Stir()
 	n.retiring, n.retiredAt, n.usedAt = true, now, now
-	n.role.Stir()
+}
+
+// Drained says that the node's apps have had their last answers. It then saves exactly what it has shown, so that
+// its next run need meet no lender. Relieved waits for that.
+func (n *Node) Drained(now time.Duration) {
+	if n.role.Stir(); n.elector.Partial() == nil { // see bequest
+		n.front.Stop()
+		n.metaCheckAt, n.returns.savedAt = now, now-fresh.MaxAge
+		n.saveMeta(now)
+	}
 }
 
 // Relieved reports whether a retiring node can stop with no write failing.

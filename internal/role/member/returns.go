@@ -137,12 +137,3 @@ func (n *Node) bequest(now time.Duration) cache.Bequest {
 	}
 	return next
 }
-
-// bequeathAll comes as the node stops. It will show no more, so its next run need meet no lender.
-func (n *Node) bequeathAll() {
-	if len(n.front.Lenders()) > 0 && n.elector.Partial() == nil {
-		n.front.Stop()
-		n.meta.bequest, n.meta.returns = cache.Bequest{Records: n.front.Shown(), Time: n.clock.Now(n.steppedAt)}, n.encodeReturns()
-		n.replica.SaveMeta(n.meta.encode())
-	}
-}

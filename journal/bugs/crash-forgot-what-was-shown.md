@@ -6,7 +6,7 @@
 
 **Cause.** A node that serves through another saved what it had shown up to 2 s late, and nothing in an island with no keeper.
 
-**Fix.** It saves a bound ahead (`internal/role/cache/lenders.go`). Results wait until its disk names their epoch, and the keeper whose copy they came from. The next run serves its own apps once it has met those keepers, or that epoch's host or standby. `Node.Close` saves exactly what was shown instead, but the real process never calls it. So a polite stop under load is still treated as a crash, which is open.
+**Fix.** It saves a bound ahead (`internal/role/cache/lenders.go`). Results wait until its disk names their epoch, and the keeper whose copy they came from. The next run serves its own apps once it has met those keepers, or that epoch's host or standby. A polite stop [saves exactly what was shown](stop-was-saved-as-a-crash.md) instead.
 
 **Tests.** `TestACacheThatCrashesAsItShowsAValueDoesNotGoBackInAnotherIsland`, `TestACacheOfTheHostsSiteThatCrashesInASplitDoesNotGoBackAtAnother` and `TestAKeeperThatCrashesBehindAThinLinkDoesNotGoBackOnItsWrite` fail without it.
 

@@ -153,12 +153,15 @@ func newSamples(prefix string, sets []sampleSet) *samples {
 func (s *samples) key(name string, i int) string { return fmt.Sprint(s.prefix, name, i) }
 
 func (s *samples) run(b bench, node string, part func(sampleSet) string) []order.Outcome {
-	var transactions []string
+	return b.runAll(node, s.transactions(part)...)
+}
+
+func (s *samples) transactions(part func(sampleSet) string) (transactions []string) {
 	for i, sample := range s.all {
 		words := map[string]string{"K": s.key("K", i), "D": s.key("D", i), "ID": s.ids[i]}
 		transactions = append(transactions, placeholder.ReplaceAllStringFunc(part(sample), func(word string) string { return words[word] }))
 	}
-	return b.runAll(node, transactions...)
+	return transactions
 }
 
 // effect describes an answer and what its keys hold, but for the IDs and the order of random members.
@@ -229,7 +232,6 @@ func TestEveryCommandOnASmallCollectionRunsInAMergeAsAfterIt(t *testing.T) {
 		t.Run(node, func(t *testing.T) {
 			onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
 				b.Run(5 * time.Second)
-				readsOfTwoKeys := []string{"MGET K D", "LCS K D", "SUNION K D", "SDIFF K D"} // which may be out of step
 				for _, command := range b.sameInAMerge(node, sampleSets) {
 					if !slices.Contains(readsOfTwoKeys, command) {
 						b.t.Errorf("%s was refused", command)

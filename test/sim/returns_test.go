@@ -107,6 +107,35 @@ func TestARestartedCacheServesOnceWhatItShowedIsGoneForGood(t *testing.T) {
 	})
 }
 
+func TestANodeBelowItsFloorServesAKeyThatHasBeenSetSince(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.moveRestarted()
+		b.set("a-1", "theirs", "1")
+		b.set("b-4", "n", "41")
+		b.Run(100 * ms)
+		b.wantRead("b-4", "theirs", "1")
+		if sum := b.insist("b-4", addOne).Number; sum != 42 {
+			b.t.Errorf("the increment gave %d", sum)
+		}
+		b.servesOnly("b-4", "k", "newer", 2*time.Second)
+		b.Do("{do: heal}")
+	})
+}
+
+func TestACrashedCacheCountsOnAValueThatItHasSetSince(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("b-4", "n", "1")
+		b.startWithoutTheLender()
+		b.Run(8 * time.Second)
+		b.set("b-4", "n", "41")
+		if sum := b.insist("b-4", addOne).Number; sum != 42 {
+			b.t.Errorf("the increment gave %d", sum)
+		}
+		b.bringTheLenderBack()
+	})
+}
+
 func TestAWitnessThatRestartsStillTellsAKeeperWithAnOldDisk(t *testing.T) {
 	onSeeds(t, calmSites, idle(), func(b bench) {
 		b.Run(6 * time.Second)

@@ -1,6 +1,10 @@
 package record
 
-import "atoll/internal/data/frontier"
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
 
 // Past is the records that can add nothing to s, since a write has seen all that came before it in its log.
 func (s State) Past() frontier.Frontier { return PastOf(s.context) }
@@ -50,3 +54,8 @@ func (s State) SetAt() int64 {
 
 // SetBy is the Set or Del under the value of s, or the zero Dot.
 func (s State) SetBy() frontier.Dot { return s.winner().base.dot }
+
+// WrittenBy reports whether some writers made all the writes of s that no other has replaced.
+func (s State) WrittenBy(writers []Writer) bool {
+	return !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !slices.Contains(writers, a.Writer) })
+}

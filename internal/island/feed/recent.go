@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
 )
 
 const (
@@ -53,4 +54,13 @@ func (r *recent) expire(now time.Duration) {
 		r.batches, r.expired = r.batches[1:], r.expired+1
 	}
 	maps.DeleteFunc(r.answers, func(_ uint64, a *answers) bool { return a.read <= r.expired })
+}
+
+// RecentBatches yields them.
+func (f *Feed) RecentBatches(yield func(record.Batch) bool) {
+	for _, recent := range f.recent.batches {
+		if b, err := record.ParseBatch(recent.data); err == nil && !yield(b) {
+			return
+		}
+	}
 }

@@ -126,7 +126,7 @@ func (g *Gate) LacksRows(s *store.Store, key []byte, seen frontier.Frontier) (la
 	if !head.Exists {
 		return false, false
 	}
-	lacked := g.Lacked(key, head.Live, seen)
+	lacked := g.Lacked(key, s.Needed(key, head.Live), seen)
 	return len(lacked) > 0, len(lacked.Intersect(g.coming)) > 0
 }
 

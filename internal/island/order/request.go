@@ -47,6 +47,17 @@ func Blind(op record.Op) bool {
 	return op.Kind == record.Set && op.Cond == record.Always && !op.WantOld && op.Timing != record.KeepDeadline && !record.IsRow(op.Key)
 }
 
+// noVersion is a version that no state has.
+const noVersion = "-"
+
+// Gift is a delete whose condition must fail. So it only brings the state that its request carries.
+func Gift(key []byte) record.Op {
+	return record.Op{Kind: record.Del, Key: key, Cond: record.IfVersion, Match: []byte(noVersion)}
+}
+
+// IsGift reports whether op is from Gift.
+func IsGift(op *record.Op) bool { return op.Cond == record.IfVersion && string(op.Match) == noVersion }
+
 // Fate is what became of a request.
 type Fate uint8
 

@@ -36,7 +36,7 @@ func (s *sequencer) lacked(key []byte, head *record.Head) (coming, away frontier
 	if s.Lacks == nil || s.from(1).Covers(head.Live) {
 		return nil, nil
 	}
-	return s.Lacks(key, head.Live.Minus(s.from(1)))
+	return s.Lacks(key, s.store.Needed(key, head.Live).Minus(s.from(1)))
 }
 
 // needWhole reports whether the host has all the rows of a key in some state. If not, the request waits for them, or is refused.
@@ -129,6 +129,8 @@ func (s *sequencer) isVacant(key []byte, state record.State, head *record.Head) 
 		if s.fetch(key, state, most) != nil {
 			s.await(key)
 		}
+	} else if o == undecided && !s.isChore() && s.Gifts != nil && s.Gifts(key) && !IsGift(&s.request[0].op) {
+		s.veto = record.Unmerged
 	}
 	return o == vacant
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/data/record"
@@ -16,7 +17,7 @@ func (f *Front) claimAnswers(now time.Duration) {
 	f.Requester.RefuseUnsent(LinkFull)
 	for claim, r := range f.Requester.Sent {
 		j := f.newJob()
-		j.claim, j.deadline = claim, r.Deadline
+		j.claim, j.claimed, j.deadline = claim, slices.Clone(r.Ops), r.Deadline
 		for i := range r.Ops {
 			j.addKey(r.Ops[i].Key)
 		}

@@ -22,7 +22,8 @@ const longestLinger = 10 * time.Millisecond
 type Desk struct {
 	front   *Front
 	callers map[string]*caller
-	due     []*caller // have results to send
+	rowLogs map[string]*rowLog // of the callers that use collections over a thin link
+	due     []*caller          // have results to send
 	msg     []byte
 }
 
@@ -46,7 +47,9 @@ type caller struct {
 }
 
 // NewDesk returns a Desk that serves through f.
-func NewDesk(f *Front) *Desk { return &Desk{front: f, callers: map[string]*caller{}} }
+func NewDesk(f *Front) *Desk {
+	return &Desk{front: f, callers: map[string]*caller{}, rowLogs: map[string]*rowLog{}}
+}
 
 // OnJobs takes a peer's jobs, and counts the keys that they read.
 func (d *Desk) OnJobs(now time.Duration, peer string, r *wire.Reader) (keysRead int, err error) {
@@ -75,6 +78,10 @@ func (d *Desk) onJobs(now time.Duration, peer string, r *wire.Reader, packed boo
 		}
 		if r.Err() != nil {
 			break
+		}
+		if own := d.front.Replica; j.follow {
+			d.rowLogOf(now, peer).follow(j.keys[0], j.token, own.Held(), own.Store())
+			continue
 		}
 		if j.ops == nil {
 			keysRead, c.readAt = keysRead+len(j.keys), now
@@ -110,6 +117,9 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 	if c.results = appendResult(c.results, id, res); len(c.results)-before > link.MaxMessage*3/4 {
 		c.results = appendResult(c.results[:before], id, new(tooLargeToTell(id, j)))
 	}
+	if log := d.rowLogs[c.peer]; log != nil {
+		log.answered(j, len(c.results)-before)
+	}
 	if len(c.results) >= messageBytes {
 		d.send(c)
 	}
@@ -125,10 +135,23 @@ func (d *Desk) Flush(now time.Duration) (next time.Duration) {
 			return false
 		}
 		c.flushAt = now + thinGather
+		d.tellRows(c)
 		d.send(c)
 		return true
 	})
 	return next
+}
+
+// tellRows adds the rows that go with the results so far.
+func (d *Desk) tellRows(c *caller) {
+	for log := d.rowLogs[c.peer]; log != nil && !c.gone && len(log.due) > 0 && d.front.Direct(); {
+		if entries := log.tell(d.front.Replica.Store()); len(entries) > 0 {
+			c.results = appendRows(c.results, entries)
+		}
+		if len(log.due) > 0 {
+			d.send(c)
+		}
+	}
 }
 
 func (d *Desk) send(c *caller) {
@@ -157,6 +180,7 @@ func (d *Desk) send(c *caller) {
 func (d *Desk) LinkDown(peer string) {
 	if c := d.callers[peer]; c != nil {
 		c.gone = true
+		delete(d.rowLogs, peer)
 		delete(d.callers, peer)
 	}
 }

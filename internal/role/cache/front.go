@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"iter"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,6 +48,8 @@ type Config struct {
 	MeshTime  func(now time.Duration) int64
 	Clock     func(now time.Duration) record.Clock             // for deadlines
 	Answer    func(ticket, seq uint64) ([]record.Result, bool) // from the feed
+	Recent    iter.Seq[record.Batch]                           // likewise
+	Paused    func(peer string) bool                           // likewise
 	TellBelow func(msg []byte)                                 // the keepers that get the feed through this node
 }
 
@@ -86,6 +90,7 @@ type Front struct {
 	lenders
 	listing
 	errands
+	wholeRows
 	gifts     gifts
 	served    served
 	sweepAt   time.Duration
@@ -321,6 +326,9 @@ func (f *Front) setSource(source Source) {
 		f.recallReads()
 		f.distrusted, f.unparkAt, f.listenUntil, f.aheadKnown = false, 0, 0, false
 	}
+	if !source.Thin || !f.source.Thin {
+		f.keeper.followed = nil
+	}
 	f.source = source
 	if source.Node != f.ID || f.Direct() {
 		return
@@ -331,7 +339,7 @@ func (f *Front) setSource(source Source) {
 	}
 	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.inherited.Records) && len(f.debt) == 0 && !f.unmet && !f.lanes.openElsewhere(f.ID) {
 		f.served, f.inherited = served{limit: f.served.limit}, Bequest{}
-		f.ahead, f.gifts = nil, gifts{open: f.gifts.open}
+		f.ahead, f.gifts, f.remembered = nil, gifts{open: f.gifts.open}, nil
 		f.direct.Store(true)
 	}
 }
@@ -375,8 +383,10 @@ func (f *Front) raise(j *job) bar {
 		if j.hops == 0 && len(f.inherited.Records) > 0 {
 			b.floor, b.floorTime = b.floor.Union(f.inherited.Records), max(b.floorTime, f.inherited.Time)
 		}
-		b.floor = union(b.floor, f.rowFloor(j))
-		b.floor, b.floorTime = union(b.floor, f.served.floor), max(b.floorTime, f.served.floorTime)
+		if rows := f.rowFloor(j); len(rows) > 0 {
+			b.floor, b.floorTime = union(b.floor, rows), max(b.floorTime, f.MeshTime(f.now))
+		}
+		b.floor, b.floorTime = union(b.floor, f.served.floor), f.latestStamp(j, max(b.floorTime, f.served.floorTime))
 	}
 	return b
 }
@@ -457,7 +467,10 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 
 func (f *Front) forgetOldest(now time.Duration) {
 	if f.served.full() {
-		f.served.age(f.fallback(), *f.seen.Load(), f.MeshTime(now))
+		f.dropHeld(f.Replica.Held())
+		if !f.served.age(f.fallback(), *f.seen.Load(), f.MeshTime(now)) {
+			f.remembered = nil
+		}
 	}
 }
 
@@ -512,7 +525,8 @@ func (f *Front) awaitShown(now time.Duration, j *job, partial bool) {
 		f.end(now, j, refusal(BelowFloor))
 		return
 	}
-	j.floor, f.parked, f.outdone = j.floor.Union(*f.seen.Load()), append(f.parked, j), true
+	j.floor, j.floorTime = j.floor.Union(*f.seen.Load()), math.MaxInt64/2 // no SET is known to be later
+	f.parked, f.outdone = append(f.parked, j), true
 }
 
 // HoldWrites makes new writes wait, or lets them go again.
@@ -532,7 +546,7 @@ func (f *Front) Drop(now time.Duration, drop func() bool) bool {
 		f.direct.Store(wasDirect)
 		return false
 	}
-	if wasDirect {
+	if f.remembered = nil; wasDirect {
 		f.served.raiseFloor(shown, f.MeshTime(now))
 	}
 	return true

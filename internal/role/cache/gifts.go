@@ -27,8 +27,6 @@ const (
 	giftLimit = 20 * time.Second
 	// giftOverhead is about what a request and its answer add to a key and its state.
 	giftOverhead = 64
-	// noVersion is a version that no state has.
-	noVersion = "-"
 )
 
 type gifts struct {
@@ -47,8 +45,10 @@ type gifts struct {
 	dueAt time.Duration // of the keys that it has yet to give, or 0 if there are none
 	stuck bool          // a state is too large to give
 
-	entire bool              // the keys are all that was shown of lost
-	given  frontier.Frontier // lost records of which the island now has all that this node has shown
+	entire bool              // the keys and the traces are all that was shown of lost
+	given  frontier.Frontier // lost records of which the island now has all that this node has shown, but for the traces
+
+	lostRows
 }
 
 // overdue reports whether the node has differed from its island for as long as it may.
@@ -58,7 +58,7 @@ func (g *gifts) overdue(now time.Duration) bool { return g.dueAt != 0 && now >= 
 // records that no member has, so a change of keeper inside an island costs no write.
 func (f *Front) Give(now time.Duration) {
 	g := &f.gifts
-	if now < g.lookAt || g.open > 0 || f.Direct() || !f.Barrier.Passable(now) {
+	if now < g.lookAt || g.open > 0 || f.Direct() || f.Withholds() || !f.Barrier.Passable(now) {
 		return
 	}
 	g.lookAt = now + giftPause
@@ -72,23 +72,35 @@ func (f *Front) Give(now time.Duration) {
 		since, barred = max(since, o.Partial.Since), barred && b.floorTime >= o.Partial.Since
 	}
 	if len(lost) == 0 || barred { // below its floor, it shows nothing
-		*g = gifts{lookAt: g.lookAt}
+		if *g = (gifts{lookAt: g.lookAt}); len(lost) > 0 {
+			f.remembered = nil
+		}
 		return
 	}
 	if g.epoch != o.Epoch || !g.lost.Covers(lost) || since < g.since {
-		g.epoch, g.lost, g.since, g.stuck, g.entire = o.Epoch, lost, since, false, since == 0
+		g.epoch, g.lost, g.since, g.stuck = o.Epoch, lost, since, false
+		if g.entire = since == 0; !f.listTraces(lost) {
+			g.entire, g.given = false, nil
+		}
 		g.keys = slices.DeleteFunc(f.served.keys(), func(key string) bool {
 			state, _, _ := f.served.get([]byte(key))
-			g.entire = g.entire && (state.Within(has) || !state.HasHead()) // it has no rows to give
 			return state.Within(has) || state.Stamp() < since
 		})
+		slices.SortStableFunc(g.keys, headsFirst)
 	}
 	if len(g.keys) == 0 && !g.stuck {
+		if g.givenOf == nil && since == 0 {
+			g.givenOf, g.givenIn = lost, f.seen.Load().Minus(lost)
+		}
+		if f.Replica.Held().Covers(g.givenIn) {
+			f.noteRowsGiven()
+		}
+		f.probeTraces(now)
 		if g.dueAt = 0; g.entire {
 			g.given = lost.Minus(f.resolved)
 		}
 		if f.Remote() && !f.keeper.lasting { // it may yet show what only that node remembers
-			g.given = g.given.Intersect(f.keeper.fallback)
+			g.given = g.given.Minus(f.keeper.seen.Minus(f.keeper.fallback))
 		}
 		return
 	}
@@ -106,14 +118,16 @@ func (f *Front) Give(now time.Duration) {
 	}
 }
 
-func isGift(op *record.Op) bool { return op.Cond == record.IfVersion && string(op.Match) == noVersion }
+// headsFirst orders gifts, since a row that is ahead of its head holds up reads.
+func headsFirst(a, b string) int {
+	return cmp.Compare(record.TopicOf([]byte(a)), record.TopicOf([]byte(b)))
+}
 
-// give sends a delete whose condition must fail. Like any write, it carries what was shown of its key.
+// give sends a write that, like any other, carries what was shown of its key.
 func (f *Front) give(now time.Duration, key string) {
 	g := &f.gifts
 	g.open++
-	op := record.Op{Kind: record.Del, Key: []byte(key), Cond: record.IfVersion, Match: []byte(noVersion)}
-	f.Write(now, &order.Request{Ops: []record.Op{op}, Writer: record.WriterOf(f.ID), Deadline: now + giftWait, Done: func(o order.Outcome) {
+	f.Write(now, &order.Request{Ops: []record.Op{order.Gift([]byte(key))}, Writer: record.WriterOf(f.ID), Deadline: now + giftWait, Done: func(o order.Outcome) {
 		g.open, g.lookAt, g.took = g.open-1, f.now+giftPause, f.now-now
 		if g.stuck = g.stuck || o.Reason == order.TooLarge; o.Fate != order.Saved && o.Reason != noKeeper && o.Reason != order.TooLarge {
 			g.keys, g.lookAt, g.sent = append(g.keys, key), f.now+giftWait, 0

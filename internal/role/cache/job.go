@@ -37,6 +37,7 @@ type job struct {
 	presence  bool
 	conflicts bool
 	putOff    bool // by a Step that had done its share of reading
+	follow    bool // on a link: it is no job, but the word of askToFollow
 	sameMatch bool // on a link: its patterns are those of the last query for changes
 	part      store.Part
 	errand    *errand // on this node's own copy
@@ -60,8 +61,9 @@ type job struct {
 	begun   uint64 // its number among the writes that have gone to a source
 	at      string // where it last went
 
-	claim  order.Claim // whose answer a read is to bring
-	answer []byte      // its results
+	claim   order.Claim // whose answer a read is to bring
+	claimed []record.Op
+	answer  []byte // its results
 
 	prefetched bool
 	keyRoom    [][]byte

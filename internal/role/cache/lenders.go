@@ -130,6 +130,9 @@ func (f *Front) mayGoBack(now time.Duration, j *job) bool {
 	if j.ops == nil && now-f.unmetAt >= floorWait { // see goesBack
 		return false
 	}
+	if j.ops != nil && j.setSince(f.latestStamp(j, b.floorTime), f.servedState) {
+		return false
+	}
 	return !j.outdates(b, meshTime) && (lineage == nil || b.floorTime >= lineage.Since)
 }
 

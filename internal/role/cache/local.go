@@ -54,6 +54,8 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 	held, b := f.Replica.Held(), f.raise(j)
 	if j.onlyTells() {
 		b = bar{}
+	} else if !held.Covers(b.floor) && f.source.Whole && j.setSince(b.floorTime, f.Replica.Store().State) {
+		b.floor = nil
 	} else if !held.Covers(b.floor) {
 		b.floor = b.floor.Minus(f.unshown(j, held))
 	}

@@ -23,6 +23,9 @@ const asksWrite, givesReadings = 0x40, 0x40
 // asksWriteWith stands for asksWrite if what the write brings comes first.
 const asksWriteWith = asksWrite | 1
 
+// asksToFollow and givesRows stand there for the two messages of row_log.go.
+const asksToFollow, givesRows = asksWrite | 2, givesReadings | 2
+
 // givesAnswer and a claimed answer come ahead of the fate.
 const givesAnswer = 0x20
 
@@ -45,6 +48,9 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 		b = wire.AppendList(j.appendWriteTag(b), j.ops, record.Op.Append)
 		b = wire.AppendUint(wire.AppendUint(b, uint64(j.from.Writer)), uint64(j.from.Number))
 		return j.follows.Append(wire.AppendList(b, j.carried, record.State.Append))
+	}
+	if j.follow {
+		return wire.AppendBytes(append(b, asksToFollow), j.keys[0])
 	}
 	if j.query != nil {
 		return appendQuery(append(b, asksPage), j)
@@ -106,6 +112,9 @@ func readJob(r *wire.Reader, j *job, now time.Duration) {
 		j.setOps(wire.ReadList(r, record.ReadOp))
 		j.from.Writer, j.from.Number, j.carried = record.Writer(r.Uint()), uint32(r.Uint()), wire.ReadList(r, record.ReadState)
 		j.follows = frontier.Read(r)
+	case asksToFollow:
+		j.follow = true
+		j.addKey(r.Bytes())
 	case asksPage:
 		r.Own()
 		readQuery(r, j)
@@ -172,6 +181,9 @@ func readResult(r *wire.Reader, last *order.Outcome) (id uint64, res result) {
 		return id, res
 	}
 	r.Own()
+	if byte(res.Fate) == givesRows {
+		return id, result{rows: append([]byte{}, r.Bytes()...)}
+	}
 	if byte(res.Fate) == givesPage {
 		res = result{dated: r.Bool(), page: readPage(r)}
 		res.held = res.page.Held

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -22,6 +23,21 @@ func (f *Front) ownSide(held frontier.Frontier) frontier.Frontier {
 func (j *job) byKey() bool {
 	return j.query == nil && !j.unmendable() && !j.needsHistory() &&
 		!slices.ContainsFunc(j.ops, func(op record.Op) bool { return op.Kind >= record.Supply })
+}
+
+// hostCompletes reports whether j is a write for which a host in a merge asks the other side all that it needs: rows, and whether IDs were used.
+func (j *job) hostCompletes() bool {
+	return j.ops != nil && !slices.ContainsFunc(j.ops, func(op record.Op) bool {
+		return !op.Kind.Plain() && op.Kind != record.Guard || op.Kind >= record.Supply && op.Kind < record.Open
+	})
+}
+
+// askedOfOwnSide is the part of ownSide that the source will name to its host as coming, so that it need not hold it.
+func (f *Front) askedOfOwnSide(held frontier.Frontier) frontier.Frontier {
+	if !f.source.Whole || !f.keeper.lasting || f.Level().Mesh < level.Rosters.Level {
+		return nil
+	}
+	return f.ownSide(held).Intersect(f.Barrier.Unmerged(held))
 }
 
 func (j *job) needsHistory() bool {

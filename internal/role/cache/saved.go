@@ -16,14 +16,18 @@ import (
 func (f *Front) noteSaved(j *job, res *result) {
 	res.shared = true
 	for i, reading := range res.readings.all {
-		f.saved = wire.AppendBytes(wire.AppendBytes(f.saved, j.keys[i]), []byte(reading))
+		f.saved = appendSaved(f.saved, j.keys[i], reading)
 	}
+}
+
+func appendSaved(b, key, entry []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(b, key), entry)
 }
 
 // shareTrace adds a trace of such a write.
 func (f *Front) shareTrace(key []byte, t trace) {
 	if f.Level().Mesh >= level.Traces.Level {
-		f.saved = wire.AppendBytes(wire.AppendBytes(f.saved, traceKey(nil, key)), t.append(nil))
+		f.saved = appendSaved(f.saved, traceKey(nil, key), t.append(nil))
 	}
 }
 
@@ -43,13 +47,22 @@ func (f *Front) OnSaved(now time.Duration, r *wire.Reader) error {
 	}
 	f.endDirect(now)
 	f.use(anyLender)
+	return f.takeSaved(now, seen, r)
+}
+
+// takeSaved remembers the entries of such a message.
+func (f *Front) takeSaved(now time.Duration, seen frontier.Frontier, r *wire.Reader) error {
 	f.addSeen(seen)
 	f.served.under = nil // they may be from before that floor
 	for r.Len() > 0 {
-		switch key, entry := r.Bytes(), r.Bytes(); {
+		key, entry := r.Bytes(), r.Bytes()
+		key, traced := cutTrace(key)
+		switch key, whole := cutTrace(key); {
 		case r.Err() != nil:
-		case isTrace(key):
-			f.served.addTrace(key[len(record.OfTrace.Key()):], readTrace(entry), false)
+		case whole:
+			f.noteWhole(key, frontier.Read(wire.NewReader(entry)))
+		case traced:
+			f.served.addTrace(key, readTrace(entry), false)
 		default:
 			f.rememberSaved(now, key, record.Reading(entry).State())
 		}

@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
 	"atoll/internal/island/fresh"
 	"atoll/internal/storage/store"
 )
@@ -26,12 +27,31 @@ func (f *Front) selectLocally(now time.Duration, j *job, tear *fresh.Tear) (foun
 	return found
 }
 
-// mayLackRows reports whether a source has a head without all its rows, and lacks a record that may have brought one here.
+// mayLackRows reports whether a source has a head without all its rows, and may be without one that this node has shown.
 func (f *Front) mayLackRows(j *job, res *result) bool {
-	return res.dated && !res.held.Covers(*f.seen.Load()) && slices.ContainsFunc(j.keys, func(key []byte) bool {
-		shown, _, _ := f.served.get(key)
-		return !res.held.Covers(shown.Past())
-	})
+	if !res.dated || res.held.Covers(*f.seen.Load()) {
+		return false
+	}
+	var shown shownRows
+	has := res.held
+	if g := &f.gifts; has.Covers(g.givenIn) {
+		has = has.Union(g.givenOf)
+	}
+	for i, key := range j.keys {
+		if !has.Covers(f.servedState(key).Past().Intersect(*f.seen.Load())) {
+			return true
+		}
+		read := j.keys[i : i+1]
+		if record.IsRow(j.keys[min(i+1, len(j.keys)-1)]) || record.IsRow(key) { // from askForRows
+			continue
+		} else if i < len(j.queries) && j.queries[i] != nil && j.queries[i].By == collection.Name && len(j.queries[i].Names) > 0 {
+			read = appendRowKeys(nil, j.queries[i])
+		}
+		if slices.ContainsFunc(read, func(key []byte) bool { return !res.held.Covers(shown.of(&f.served, key)) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // withFound adds the answers of its queries to the result of a read, from a copy that holds some records.
@@ -42,7 +62,9 @@ func (f *Front) withFound(j *job, held frontier.Frontier, found []*collection.Fo
 	res := f.readLocally(j, held, false)
 	res.found, res.held = found, held
 	for _, key := range j.keys { // a write can bring a head ahead of its rows
-		res.dated = res.dated || !held.Covers(f.Replica.Store().Lend(&f.lookup.loan, key).Past())
+		if state := f.Replica.Store().Lend(&f.lookup.loan, key); !held.Covers(state.Past()) {
+			res.dated = res.dated || !held.Covers(f.Replica.Store().Needed(key, state.Live()))
+		}
 	}
 	return res
 }

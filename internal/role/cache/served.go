@@ -78,8 +78,8 @@ func (s *served) full() bool { return s.young.bytes()-s.young.added >= s.limit*3
 
 // age forgets the old generation. Call it once the young one is full. held is what the
 // present source holds: the few states beyond it stay, or the floor would shut
-// that source out. seen covers all that was shown so far.
-func (s *served) age(held, seen frontier.Frontier, meshTime int64) {
+// that source out. seen covers all that was shown so far. It reports whether they were few enough.
+func (s *served) age(held, seen frontier.Frontier, meshTime int64) (kept bool) {
 	s.young.index()
 	old := s.old
 	s.old, s.young = s.young, generation{}
@@ -95,11 +95,12 @@ func (s *served) age(held, seen frontier.Frontier, meshTime int64) {
 			}
 		}
 	}
-	if s.young.bytes() > s.limit/2 { // too many to keep
+	if kept = s.young.bytes() <= s.limit/2; !kept {
 		s.young, forgotten = generation{}, forgotten.Union(s.oldSeen)
 	}
 	s.raiseFloor(forgotten, s.oldTime)
 	s.oldSeen, s.oldTime = seen, meshTime
+	return kept
 }
 
 // within reports whether held has all that an entry stands for.
@@ -115,11 +116,16 @@ func (s *served) raiseFloor(f frontier.Frontier, meshTime int64) {
 }
 
 // keys leaves out the traces, and may list a key twice.
-func (s *served) keys() (keys []string) {
+func (s *served) keys() []string { return s.list(false) }
+
+// traced lists the keys that have a trace, likewise.
+func (s *served) traced() []string { return s.list(true) }
+
+func (s *served) list(traces bool) (keys []string) {
 	for _, g := range []*generation{&s.young, &s.old} {
 		for key := range g.all() {
-			if !isTrace(key) {
-				keys = append(keys, string(key))
+			if traced, is := cutTrace(key); is == traces {
+				keys = append(keys, string(traced))
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 	"atoll/internal/data/wire"
+	"atoll/internal/island/order"
 )
 
 // An answer can show more than the states of its keys. A pop, a script or a read of a collection shows rows that
@@ -25,6 +26,14 @@ import (
 func traceKey(room, key []byte) []byte { return append(record.OfTrace.AppendKey(room[:0]), key...) }
 
 func isTrace(key []byte) bool { return record.TopicOf(key) == record.OfTrace }
+
+// cutTrace is the reverse of traceKey. It gives any other key as it is.
+func cutTrace(key []byte) (_ []byte, is bool) {
+	if !isTrace(key) {
+		return key, false
+	}
+	return key[len(record.OfTrace.Key()):], true
+}
 
 type trace struct {
 	records frontier.Frontier
@@ -69,21 +78,25 @@ func usesOtherRows(op *record.Op) bool {
 // askForRows adds the rows that a read names to its keys, each run after its head, so that it leaves no trace of their collections.
 // That brings each value twice, so it is only for a source whose records the site may lose with a link.
 func (f *Front) askForRows(j *job) {
-	if j.queries == nil || j.hasRows() || !f.source.Ahead && (f.keeper.lasting || f.keeper.held == nil) {
+	if j.queries == nil || j.hasRows() || !f.source.Ahead && (f.keeper.lasting || f.keeper.fallback.Covers(f.keeper.held)) {
 		return
 	}
 	keys := slices.Clip(j.keys)
 	for _, q := range j.queries {
 		if namesItsRows(q) {
-			keys = append(keys, q.Keys[0])
-			for _, name := range q.Names {
-				keys = append(keys, record.AppendRowKey(nil, q.Type, q.Keys[0], name))
-			}
+			keys = appendRowKeys(append(keys, q.Keys[0]), q)
 		}
 	}
 	if len(keys) <= record.MaxOps {
 		j.keys = keys
 	}
+}
+
+func appendRowKeys(keys [][]byte, q *collection.Query) [][]byte {
+	for _, name := range q.Names {
+		keys = append(keys, record.AppendRowKey(nil, q.Type, q.Keys[0], name))
+	}
+	return keys
 }
 
 // namesItsRows is false for a query that leaves out values, which may be large.
@@ -106,6 +119,10 @@ func (f *Front) noteTraces(now time.Duration, j *job, res *result, seen frontier
 	if j.ops == nil && j.queries == nil && j.claim.Seq == 0 {
 		return
 	}
+	lost := f.outOfReach()
+	if len(lost) > 0 && j.queries != nil && !res.dated {
+		f.endLostTraces(j, seen, lost)
+	}
 	var open record.Reading // the last before a run of rows is their head
 	var live frontier.Frontier
 	for i, reading := range res.readings.all {
@@ -117,7 +134,11 @@ func (f *Front) noteTraces(now time.Duration, j *job, res *result, seen frontier
 			f.noteTrace(res, key, trace{records: live})
 			continue
 		case j.showsOtherRows(i):
-			f.noteTrace(res, key, trace{records: liveIn(reading).Intersect(seen)})
+			shown := liveIn(reading).Intersect(seen)
+			if len(lost) > 0 && len(liveIn(reading).Intersect(lost)) > 0 { // any record of the source may have been a gift of such a row
+				shown = seen.Minus(lost)
+			}
+			f.noteTrace(res, key, trace{records: shown})
 		case j.ops != nil && j.ops[i].Kind == record.Guard:
 			if done, ran := record.DoneBy(j.ops[i], res.Results[i:], f.MeshTime(now)); ran {
 				f.noteTrace(res, key, trace{seen.Minus(f.fallback()), done.Append(nil)})
@@ -149,27 +170,35 @@ func (f *Front) rowFloor(j *job) (floor frontier.Frontier) {
 	if f.hasAllShown == f.keeper {
 		return nil
 	}
-	var owner []byte
-	var shown frontier.Frontier
+	var shown shownRows
 	for i := range j.ops {
 		op := &j.ops[i]
-		isRow := record.IsRow(op.Key)
-		if !isRow && !usesOtherRows(op) || op.Kind == record.AddEntry && stream.OnlyAdds(op.Value) || isGift(op) { // a new entry replaces none
+		if !record.IsRow(op.Key) && !usesOtherRows(op) || op.Kind == record.AddEntry && stream.OnlyAdds(op.Value) || order.IsGift(op) { // a new entry replaces none
 			continue
 		}
-		if key := record.Owner(op.Key); owner == nil || !bytes.Equal(key, owner) {
-			if owner, shown = key, f.served.trace(key).records; len(shown) > 0 {
-				head, _, _ := f.served.get(key) // it may have hidden those rows since
-				shown = shown.Intersect(head.Live())
-			}
-		}
-		if isRow && len(shown) > 0 {
-			floor = union(floor, shown.Minus(f.served.trace(op.Key).records))
-		} else {
-			floor = union(floor, shown)
-		}
+		floor = union(floor, shown.of(&f.served, op.Key))
 	}
 	return floor
+}
+
+// shownRows looks up the trace of a collection once for a run of its rows.
+type shownRows struct {
+	owner   []byte
+	records frontier.Frontier
+}
+
+// of is the records that may have shown more of a row, or of any row of a collection, than the served states have.
+func (r *shownRows) of(s *served, key []byte) frontier.Frontier {
+	if owner := record.Owner(key); r.owner == nil || !bytes.Equal(owner, r.owner) {
+		if r.owner, r.records = owner, s.trace(owner).records; len(r.records) > 0 {
+			head, _, _ := s.get(owner) // it may have hidden those rows since
+			r.records = r.records.Minus(head.Past().Minus(head.Live()))
+		}
+	}
+	if record.IsRow(key) && len(r.records) > 0 {
+		return r.records.Minus(s.trace(key).records)
+	}
+	return r.records
 }
 
 // carryNotes gives each ID of a write the note of its first run, if this node has answered that.

@@ -47,6 +47,7 @@ type keeper struct {
 	lastSaved order.Outcome
 	askedAt   time.Duration // when it was first sent a job that it may not have got, or 0
 
+	followed map[string]bool // see askToFollow
 	ration   ration
 	packer   packer
 	unpacker unpacker
@@ -92,9 +93,13 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 		held = f.keeper.held
 		out.token, out.floor = out.token.Minus(held), out.floor.Minus(held)
 	}
+	var asked frontier.Frontier
 	if j.own = nil; f.source.Thin && j.byKey() {
 		j.own = f.ownSide(held)
 		out.token, out.floor = out.token.Minus(j.own), out.floor.Minus(j.own)
+	} else if f.source.Thin && j.hostCompletes() {
+		asked = f.askedOfOwnSide(held)
+		out.token, out.floor = out.token.Minus(asked), out.floor.Minus(asked)
 	}
 	if j.ops != nil {
 		if !f.Requester.Floors.Lift(j.arrived, j.from, j.ops) {
@@ -102,7 +107,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 			return true
 		}
 		f.outrank(j)
-		out.carried, out.follows = f.carry(j, held), j.follows.Union(f.Barrier.Unmerged(held).Minus(f.Barrier.Exempt())).Minus(j.own)
+		out.carried, out.follows = f.carry(j, held), j.follows.Union(f.Barrier.Unmerged(held).Minus(f.Barrier.Exempt())).Minus(j.own).Union(asked)
 		if slices.ContainsFunc(j.keys, isID) { // it may be ordered in a later epoch, by a host that lacks this one's end
 			out.follows = out.follows.Union(f.Barrier.Following().Own())
 		}
@@ -113,6 +118,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 	if len(f.out) == 0 {
 		f.out = append(f.out, wire.KindJobs)
 	}
+	f.askToFollow(now, j)
 	msg := appendJob(f.out, f.sent.nextID(), &out, now)
 	if len(msg)-len(f.out) > MaxAnswerBytes && j.ops != nil { // the source must then hold what the write cannot carry
 		out.carried, out.floor, out.floorTime = j.carried, out.floor.Union(*f.seen.Load()).Union(j.own), f.MeshTime(now)
@@ -159,6 +165,7 @@ func (f *Front) sourceIsQuiet(now time.Duration) bool {
 // turnTo takes a new source. Keepers often fail together, so after one that went quiet, a near one is quiet too until it acks.
 func (f *Front) turnTo(source Source) {
 	askedAt := f.keeper.askedAt
+	f.keeper.followed = nil
 	if f.keeper = f.keeperNamed(source.Node); askedAt == 0 || f.now-askedAt < quietAfter || source.Node == f.ID || source.Thin {
 		return
 	}
@@ -254,6 +261,14 @@ func (f *Front) showResults(now time.Duration, k *keeper, r *wire.Reader, packed
 	for r.Len() > 0 {
 		left := r.Len()
 		id, res := readResult(r, &k.lastSaved)
+		if res.rows != nil {
+			f.saved = append(f.saved, res.rows...)
+			if err := f.takeSaved(now, k.seen, wire.NewReader(res.rows)); err != nil {
+				return err
+			}
+			hadAll = false
+			continue
+		}
 		j := f.sent.find(id, k)
 		if j == nil || r.Err() != nil {
 			continue

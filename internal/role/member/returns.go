@@ -59,14 +59,14 @@ func (n *Node) noteReturns(now time.Duration, next *view.View) {
 	}
 }
 
-// encodeReturns gives what the next run needs beside its debt: whom that is shared with, how old its parts are, the departures, the stamps that are ahead, the lenders and the gaps.
+// encodeReturns gives what the next run needs beside its debt: whom that is shared with, how old its parts are, the departures, the stamps that are ahead, the lenders, the gaps and the rows.
 func (n *Node) encodeReturns() []byte {
 	b := wire.AppendList(wire.AppendBytes(nil, n.barrier.Company()), n.front.Debt(), cache.Bequest.Append)
 	b = wire.AppendList(b, slices.Sorted(maps.Keys(n.returns.left)), func(id string, b []byte) []byte {
 		d := n.returns.left[id]
 		return d.Append(wire.AppendFixed(wire.AppendBytes(b, id), d.boot))
 	})
-	return n.lease.OpenGaps(n.replica.Held()).Append(n.appendLoans(n.front.AppendLeads(b)))
+	return n.front.AppendRows(n.lease.OpenGaps(n.replica.Held()).Append(n.appendLoans(n.front.AppendLeads(b))))
 }
 
 // resumeReturns is the reverse. A folder of an earlier release has none of it.
@@ -84,6 +84,7 @@ func (n *Node) resumeReturns() {
 	n.front.ReadLeads(r)
 	n.lenders.unmet = wire.ReadList(r, readLoans)
 	n.lease.ResumeGaps(n.barrier, n.replica.Held(), frontier.Read(r))
+	n.front.ResumeRows(r)
 }
 
 // onBequest takes a neighbour's word of this node's last run. It may have served without that word, but must not go on.
@@ -98,7 +99,7 @@ func (n *Node) onBequest(now time.Duration, r *wire.Reader) error {
 // stepReturns gives the island what only this node has shown, and lets go of inherited records once no node that could bring them is absent.
 func (n *Node) stepReturns(now time.Duration) {
 	steady := n.elector.Open() && now-n.followedAt >= steadyEpoch
-	if steady && !n.retiring {
+	if (steady || n.elector.Open() && n.front.OwesRows()) && !n.retiring {
 		n.front.Give(now)
 	}
 	if inherited := n.front.Inherited().Records; len(inherited) > 0 { // its site may have counted a tail that no host saved

@@ -41,6 +41,9 @@ func (l *Leads) raiseAll(keys []record.Digest, stamps []int64) {
 	}
 }
 
+// Top is at least the stamp of any key.
+func (l *Leads) Top() int64 { return l.top }
+
 // Of is at least the stamp of a key.
 func (l *Leads) Of(key []byte) int64 {
 	if l.byGroup == nil {

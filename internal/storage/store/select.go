@@ -106,7 +106,7 @@ func (sel *selection) open(key []byte) collection.View {
 	}
 	v := collection.View{Exists: true, Type: m.head.Type, Index: &m.shown, Value: sel.value, Head: sel.head}
 	if parted := sel.budget.Parted; parted != nil {
-		v.Row, v.Lacks = sel.rowState, func(records frontier.Frontier) bool { return parted(key, record.TiedTo(records)) }
+		v.Row, v.Lacks = sel.rowState, func(records frontier.Frontier) bool { return parted(key, record.TiedTo(s.Needed(key, records))) }
 	}
 	return v
 }
@@ -114,7 +114,7 @@ func (sel *selection) open(key []byte) collection.View {
 // needWhole has the read refused if the copy may have only part of a command that wrote several rows of a key.
 func (sel *selection) needWhole(key []byte) {
 	if sel.witness != nil {
-		sel.witness(key, record.TiedTo(sel.store.states.state(key).Ties()))
+		sel.witness(key, record.TiedTo(sel.store.Needed(key, sel.store.states.state(key).Ties())))
 	}
 }
 

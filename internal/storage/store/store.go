@@ -10,6 +10,7 @@ package store
 import (
 	"hash/maphash"
 	"slices"
+	"sync/atomic"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -25,6 +26,7 @@ type Store struct {
 	history     history
 	marks       marks
 	collections collections
+	rowsAhead   atomic.Pointer[RowsAhead]
 	batches     record.Coder // memory for the entries that Apply is reading
 	image       imageReader
 	work        workCounts

@@ -15,7 +15,8 @@ KEEPERS = ["b-0", "b-1", "b-2"]
 
 
 def test(binary: str, control: bool) -> tuple[bool, str]:
-    with SteadySites(binary, [site("a", 64, 63), site("b", 16, 15, 14, 4)], [radio("ab")]) as mesh:
+    with SteadySites(binary, [site("a", 64, 63), site("b", 16, 15, 14, 4, 4)], [radio("ab")]) as mesh:
+        sleep(6)
         for beds in range(13):
             eventually("a write", lambda: mesh.ask("b-3", "SET", "beds", beds) == "OK")
         os.kill(mesh.pids()["b-3"], signal.SIGTERM)

@@ -10,8 +10,11 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Why links have their own transport](decisions/transport.md)
 - [Repairs: sliding-window error correction, not repetition](decisions/loss-recovery.md)
 - [Thin links: the floors that kept a queue standing](decisions/thin-links.md)
+- [A site behind a thin link keeps its collections whole](decisions/rows-over-a-thin-link.md)
 - [One rule for a link's rate](decisions/one-rate-rule.md)
 - [Sparing a very thin or idle path](decisions/sparing-a-path.md)
+- [A site that lost a thin link could not read its own collections](bugs/cut-site-refused-its-collections.md)
+- [A node below its floor could not read what it had just set](bugs/floor-refused-keys-set-since.md)
 - [A stuck modem, a lossy radio and a rejoin by satellite](bugs/real-links.md)
 - [Views: flooding, neighbours and probing](decisions/views.md)
 - [Beacons: one node speaks for its island](decisions/beacons.md)
@@ -597,6 +600,7 @@ By the name of the file.
 - [A polite stop cut a pipeline, and its resend counted twice](bugs/stop-cut-a-pipeline.md)
 - [A polite stop left HTTP writes uncertain, with no ID](bugs/stop-left-http-in-doubt.md)
 - [A stopping node told a blocked reader that its time was up](bugs/stop-passed-for-a-timeout.md)
+- [A cache that was stopped refused as if it had crashed](bugs/stop-was-saved-as-a-crash.md)
 - [A store that outgrew memory crash-looped its keepers](bugs/store-outgrew-memory.md)
 - [A copy within the limits was refused if its target had the same members](bugs/store-over-old-members-was-refused.md)
 - [In a merge, commands on a stream missed the app's own entries and group](bugs/stream-commands-missed-own-entries.md)
@@ -608,6 +612,7 @@ By the name of the file.
 - [Sweeps while the last fixes came in](bugs/sweeps-during-the-fixes.md)
 - [Sweeps during the fixes for release 0.4](bugs/sweeps-of-0.4.md)
 - [A take, a put and a take in one transaction were never accepted](bugs/take-put-take-was-refused.md)
+- [A site that rejoined over a thin link could not write its own collections](bugs/thin-merge-refused-collection-writes.md)
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
 - [A third island's collection undid an expiry](bugs/third-collection-undid-an-expiry.md)
 - [An uncertain write outlived its session's `DEL` beside a third site's hash (partly open)](bugs/third-sites-hash-dropped-a-doubted-delete.md)

@@ -22,7 +22,7 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         os.kill(mesh.pids()["b-3"], signal.SIGTERM)
         need(8, "the node did not stop", lambda: "b-3" not in mesh.pids())
         sleep(0.3)
-        for node in KEEPERS:
+        for node in [*KEEPERS, "b-4"]:
             mesh.fault("kill", node=node)
         mesh.split("b")
         started = [*KEEPERS[0 if control else 1 :], "b-3"]

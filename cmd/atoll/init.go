@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -52,7 +53,7 @@ func runInit(cmd *cobra.Command, flags *folderFlags) error {
 	if secret.Weak(meshSecret) {
 		return errors.New("that secret could be guessed: give a longer, random one, or give none and one is made")
 	}
-	if err := member.Found(folder, flags.id, meshSecret); err != nil {
+	if err := member.Found(folder, flags.id, meshSecret, secret.Drawn(meshSecret, time.Now())...); err != nil {
 		if made {
 			err = errors.Join(err, folder.Remove(secretFile))
 		}

@@ -97,7 +97,10 @@ func (c *conn) waitFor(floor int64) time.Duration {
 }
 
 func (c *conn) sealed(t session.Token) session.Token {
-	return t.Sealed(c.server.cfg.SealKey, max(c.doubted, c.server.ceilingAt(c.now)))
+	if keys := c.server.sealKeys(); len(keys) > 0 {
+		return t.Sealed(keys[0], max(c.doubted, c.server.ceilingAt(c.now)))
+	}
+	return t
 }
 
 // bestTime is the mesh time, or the wall clock's until there is one.

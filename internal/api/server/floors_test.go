@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/secret"
 	"atoll/internal/data/session"
 	"atoll/internal/island/order"
 )
@@ -50,7 +51,7 @@ func TestAFloorHoldsUpNoIncrementAndNoOtherKey(t *testing.T) {
 
 func TestOnlyANodeCanPutAFloorFarAhead(t *testing.T) {
 	const ahead = 24 * time.Hour
-	cfg := Config{SealKey: "of the mesh"}
+	cfg := Config{TokenNames: onlyName(secret.Mesh{1})}
 	f, fast := start(t, cfg), start(t, cfg)
 	f.upgraded.Store(true)
 	fast.lead.Store(ahead.Milliseconds())

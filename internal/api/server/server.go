@@ -22,6 +22,7 @@ import (
 	"atoll/internal/data/level"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/secret"
 	"atoll/internal/data/status"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
@@ -80,9 +81,9 @@ type Backend interface {
 
 // Config sets up a Server. Zero numbers take the defaults.
 type Config struct {
-	Mesh           uint32        // tells this mesh's session tokens from another's
+	// TokenNames tell this mesh's session tokens from another's. It is nil for a mesh with no name.
+	TokenNames     func() secret.Names
 	Node           record.Writer // names this node in them
-	SealKey        string        // for their floors; the same on all nodes, and through a change of secret
 	Password       string        // empty for none
 	Timeout        time.Duration // every command is answered this soon after it arrives
 	MaxConnections int

@@ -26,6 +26,8 @@ type memory struct {
 	resumed bool              // it has taken on a token
 	receipt receipt
 
+	tokenName tokenName
+
 	// These tell a session that two apps are using from one that has moved; see wentOn.
 	outOfTurn   bool          // a write has been refused so, since the app last went on
 	retries     int           // of such writes, since one was saved
@@ -136,15 +138,15 @@ func (c *conn) token(args [][]byte) {
 		c.tokenIfLost()
 		return
 	}
-	taken, mesh, process := c.taken, c.server.cfg.Mesh, c.server.process
+	taken, mesh, process := c.taken, c.meshName(), c.server.process
 	if len(args) == 2 {
-		more, err := decodeToken(mesh, args[1])
+		more, from, err := c.server.decodeToken(args[1])
 		if err != nil {
 			c.out.Error("ERR " + err.Error())
 			return
 		}
 		var explained bool
-		if more, explained = more.Checked(c.server.cfg.SealKey, c.server.bestTime(c.now)); !explained && c.server.backend.Level().Mesh >= level.Doubts.Level {
+		if more, explained = more.Checked(c.server.sealKeys(), c.server.bestTime(c.now)); !explained && c.server.backend.Level().Mesh >= level.Doubts.Level {
 			c.out.Error(errTokenAhead)
 			return
 		}
@@ -153,7 +155,7 @@ func (c *conn) token(args [][]byte) {
 		if more.ID != taken.ID {
 			taken.Left = nil
 		}
-		taken = taken.Join(more)
+		taken, mesh = taken.Join(more), from
 		taken.ID = cmp.Or(more.ID, session.NewID(more.Process))
 	} else {
 		taken.ID = c.sessionID()
@@ -167,7 +169,7 @@ func (c *conn) token(args [][]byte) {
 		return
 	}
 	c.taken, c.brought, c.joined = taken, taken.Need(process), meshTime
-	c.resumed = c.resumed || len(args) == 2
+	c.resumed, c.tokenName.mesh = c.resumed || len(args) == 2, mesh
 	c.firstRead.spared = len(taken.There)+len(taken.Elsewhere) > 0
 	c.out.Bulk(token)
 }
@@ -176,7 +178,7 @@ func (c *conn) token(args [][]byte) {
 // floor is above it. An app that gets no answer to them is then as safe as after UNCERTAIN.
 func (c *conn) tokenIfLost() {
 	c.taken.ID, c.ceiling = c.sessionID(), c.server.ceilingAt(c.now)
-	c.out.Bulk(c.sealed(c.taken.IfLost(c.ceiling)).WithWait(c.waitFor(c.taken.Floor)).Text(c.server.cfg.Mesh))
+	c.out.Bulk(c.sealed(c.taken.IfLost(c.ceiling)).WithWait(c.waitFor(c.taken.Floor)).Text(c.meshName()))
 }
 
 // Ceiling is the greatest stamp of a write that has come by now, unless its floor is higher.
@@ -216,12 +218,4 @@ func encodeToken(mesh uint32, seen session.Token) ([]byte, error) {
 		return nil, errTokenTooLarge
 	}
 	return token, nil
-}
-
-func decodeToken(mesh uint32, token []byte) (session.Token, error) {
-	seen, from, err := session.Parse(token)
-	if err == nil && from != mesh {
-		err = session.ErrOtherMesh
-	}
-	return seen, err
 }

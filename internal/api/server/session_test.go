@@ -9,6 +9,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/secret"
 	"atoll/internal/data/session"
 	"atoll/internal/island/order"
 )
@@ -51,7 +52,7 @@ func TestASessionHasOneIDOnEveryConnection(t *testing.T) {
 }
 
 func TestSessionTokens(t *testing.T) {
-	f := start(t, Config{Mesh: 7})
+	f := start(t, Config{TokenNames: onlyName(secret.Mesh{8: 7})})
 	here, elsewhere := frontier.Range{Origin: 1, First: 1, Last: 1}, frontier.Range{Origin: 2, First: 1, Last: 1}
 	servedHere := func(brought ...frontier.Range) string {
 		token, _ := encodeToken(7, session.Token{Process: f.server.process, There: frontier.Of(here).Union(brought), Elsewhere: brought})
@@ -102,12 +103,12 @@ func FuzzToken(f *testing.F) {
 	f.Add([]byte(tokenOf(f, 7, frontier.Range{Origin: 9, First: 3, Last: 500})))
 	f.Add([]byte("a1.AAAA"))
 	f.Fuzz(func(t *testing.T, token []byte) {
-		seen, err := decodeToken(7, token)
+		seen, _, err := session.Parse(token)
 		if err != nil {
 			return
 		}
 		token, _ = encodeToken(7, seen)
-		if again, err := decodeToken(7, token); err != nil || !reflect.DeepEqual(again, seen) {
+		if again, _, err := session.Parse(token); err != nil || !reflect.DeepEqual(again, seen) {
 			t.Fatalf("%v came back as %v, %v", seen, again, err)
 		}
 	})
@@ -128,7 +129,7 @@ func TestAFloorForAllKeysIsWaitedOutAndLiftsNothing(t *testing.T) {
 	f := start(t, Config{})
 	f.stall()
 	c, floor := f.dial(), f.MeshTime(f.Now())+300
-	c.send("ATOLL.SESSION " + string(session.Token{ID: 5, Floor: floor}.Text(f.server.cfg.Mesh)))
+	c.send("ATOLL.SESSION " + string(session.Token{ID: 5, Floor: floor}.Text(0)))
 	c.reply()
 	c.send("SET a 1")
 	f.awaitOps(1)

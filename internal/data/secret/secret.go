@@ -2,7 +2,7 @@
 //
 // A secret that is made here starts with its mesh's name, which is random. So data folders and
 // session tokens outlive a change of secret, and a new node needs nothing but the latest one.
-// A mesh that was founded with any other secret is named by a hash of that.
+// A mesh that was founded with any other secret has its folders named by a hash of that; names.go is for its tokens.
 package secret
 
 import (

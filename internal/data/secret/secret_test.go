@@ -47,12 +47,3 @@ func TestWeakSecrets(t *testing.T) {
 		}
 	}
 }
-
-// An expected failure: see journal/bugs/well-known-secret.md.
-func TestOpenATokenLetsAGivenSecretBeTested(t *testing.T) {
-	token := MeshOf([]byte("a phrase that someone chose")).Token()
-	if MeshOf([]byte("a phrase that nobody chose")).Token() == token {
-		t.Fatal("a token no longer tells guesses apart, so this is no open bug")
-	}
-	t.Skip("open: a token tells the right guess from a wrong one")
-}

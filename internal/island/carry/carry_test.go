@@ -15,7 +15,7 @@ import (
 	"atoll/internal/storage/store"
 )
 
-var secret = []byte("a secret")
+var meshSecret = []byte("a secret")
 
 func records(first, last uint64) frontier.Frontier {
 	return frontier.Of(frontier.Range{Origin: 7, First: first, Last: last})
@@ -33,7 +33,7 @@ func pieces(t *testing.T, salt byte, needs level.Level) (all [][]byte) {
 			t.Fatal(err)
 		}
 	}
-	out := NewOutgoing(secret, rand.NewChaCha8([32]byte{salt}), Manifest{Level: needs, Node: "clinic-0", Site: "clinic", Users: new(users.Table)}, p)
+	out := NewOutgoing(meshSecret, rand.NewChaCha8([32]byte{salt}), Manifest{Level: needs, Node: "clinic-0", Site: "clinic", Users: new(users.Table)}, p)
 	for i := range out.Pieces() {
 		piece, err := out.Piece(i)
 		if err != nil {
@@ -62,7 +62,7 @@ func read(intake Intake, file []byte) (*Incoming, error) {
 }
 
 func TestOnlyWhatTheNodeLacksIsKept(t *testing.T) {
-	in, err := read(Intake{Secret: secret, Has: records(1, 3)}, slices.Concat(pieces(t, 0, 1)...))
+	in, err := read(Intake{Secret: meshSecret, Has: records(1, 3)}, slices.Concat(pieces(t, 0, 1)...))
 	s := store.New()
 	for _, chunk := range in.Parcel.Chunks {
 		err = errors.Join(err, s.Import(chunk))
@@ -84,13 +84,13 @@ func TestAFileHidesItsContent(t *testing.T) {
 func TestAFileThatIsCutOrChangedAnywhereIsRefused(t *testing.T) {
 	file := slices.Concat(pieces(t, 0, 1)...)
 	for i := range file {
-		if _, err := read(Intake{Secret: secret}, file[:i]); err != ErrCut {
+		if _, err := read(Intake{Secret: meshSecret}, file[:i]); err != ErrCut {
 			t.Fatalf("cut at %d: %v", i, err)
 		}
 		for bit := range 8 {
 			changed := bytes.Clone(file)
 			changed[i] ^= 1 << bit
-			if _, err := read(Intake{Secret: secret}, changed); !slices.Contains([]error{ErrOtherKind, ErrDamaged, ErrCut}, err) {
+			if _, err := read(Intake{Secret: meshSecret}, changed); !slices.Contains([]error{ErrOtherKind, ErrDamaged, ErrCut}, err) {
 				t.Fatalf("bit %d of byte %d: %v", bit, i, err)
 			}
 		}
@@ -98,14 +98,14 @@ func TestAFileThatIsCutOrChangedAnywhereIsRefused(t *testing.T) {
 }
 
 func TestARefusalNamesItsCause(t *testing.T) {
-	p, other, own := pieces(t, 0, 1), pieces(t, 1, 1), Intake{Secret: secret}
+	p, other, own := pieces(t, 0, 1), pieces(t, 1, 1), Intake{Secret: meshSecret}
 	laterHeader := withSum(bytes.Replace(p[0][:headerSize-4], []byte(magic), []byte(family+"2\n"), 1))
 	for name, c := range map[string]struct {
 		intake Intake
 		pieces [][]byte
 		want   error
 	}{
-		"the old secret":      {Intake{Secret: []byte("new"), OldSecret: secret}, p, nil},
+		"the old secret":      {Intake{Secret: []byte("new"), OldSecret: meshSecret}, p, nil},
 		"another secret":      {Intake{Secret: []byte("new")}, p, ErrForeign},
 		"a spreadsheet":       {own, [][]byte{[]byte("key,value\n")}, ErrOtherKind},
 		"a later level":       {own, pieces(t, 0, 2), ErrLater},

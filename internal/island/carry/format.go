@@ -19,6 +19,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/level"
+	"atoll/internal/data/secret"
 	"atoll/internal/data/users"
 	"atoll/internal/data/wire"
 )
@@ -46,22 +47,30 @@ type Manifest struct {
 	Records    frontier.Frontier
 	StoreBytes int64
 	chunks     uint64
+	TokenNames secret.Names
 }
 
 func (m *Manifest) append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendBytes(wire.AppendBytes(append(b, byte(m.Level)), m.Node), m.Site), m.MeshTime)
 	b = m.Records.Append(m.Users.Append(wire.AppendBytes(wire.AppendBytes(b, m.Levels), m.Directory)))
-	return wire.AppendUint(wire.AppendInt(b, m.StoreBytes), m.chunks)
+	if b = wire.AppendUint(wire.AppendInt(b, m.StoreBytes), m.chunks); len(m.TokenNames) > 0 {
+		b = m.TokenNames.Append(b)
+	}
+	return b
 }
 
 func readManifest(r *wire.Reader) Manifest {
-	return Manifest{level.Level(r.Byte()), r.Text(), r.Text(), r.Int(), r.Bytes(), r.Bytes(), users.ReadTable(r), frontier.Read(r), r.Int(), r.Uint()}
+	m := Manifest{level.Level(r.Byte()), r.Text(), r.Text(), r.Int(), r.Bytes(), r.Bytes(), users.ReadTable(r), frontier.Read(r), r.Int(), r.Uint(), nil}
+	if r.Len() > 0 {
+		m.TokenNames = secret.ReadNames(r)
+	}
+	return m
 }
 
 // begin gives the header and the cipher of the file that has a salt.
-func begin(secret, salt []byte) (header []byte, aead cipher.AEAD) {
+func begin(meshSecret, salt []byte) (header []byte, aead cipher.AEAD) {
 	// These fail only for a wrong size.
-	material, _ := hkdf.Key(sha256.New, secret, salt, magic, keySize+checkSize)
+	material, _ := hkdf.Key(sha256.New, meshSecret, salt, magic, keySize+checkSize)
 	block, _ := aes.NewCipher(material[:keySize])
 	aead, _ = cipher.NewGCM(block)
 	return withSum(slices.Concat([]byte(magic), salt, material[keySize:])), aead

@@ -119,6 +119,7 @@ type Node struct {
 	carries    []*Carry
 	carryWord  carryWord
 	refusal    refusal // the last of a link
+	tokenNames tokenNames
 
 	duty      duty // nil unless host or standby of the followed epoch
 	view      *view.View
@@ -211,6 +212,8 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 		return nil, err
 	}
 	n.wireUsers()
+	n.tokenNames.drawn = n.meta.tokenNames
+	n.publishTokenNames()
 	n.broker = pubsub.Broker{Boot: n.boot, Links: n.links, Log: env.Log}
 	n.wireHealth()
 	n.notePlace()

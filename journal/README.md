@@ -491,6 +491,7 @@ By the name of the file.
 - [A recovery was noticed too early, too often, or overruled](bugs/recovery-noticed-wrongly.md)
 - [A recovered mesh took absent writes for lost ones](bugs/recovery-wrote-off-absent-writes.md)
 - [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
+- [Publishers stalled a node with many subscribers or patterns](bugs/publishers-stalled-their-subscribers-node.md)
 - [A remembered password beat the environment's](bugs/remembered-password-beat-the-environment.md)
 - [A removed member came back in a merge](bugs/removed-member-returned-in-a-merge.md)
 - [A `RENAME` lost a saved member of a set](bugs/rename-after-doubt.md)

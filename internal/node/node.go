@@ -106,7 +106,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		return fmt.Errorf("open the app port: %w", err)
 	}
 	defer srv.Close()
-	l.node.Broker().Deliver = srv.Deliver
+	l.node.Broker().Deliver, l.node.Broker().Busy = srv.Deliver, srv.Busy
 	l.node.FollowUsers(srv.FollowUsers)
 	if err := l.serve(srv.Poller()); err != nil {
 		return err

@@ -55,6 +55,7 @@ var greedy = map[string]string{
 	"encode a cycle":  forever("local t = {} t[1] = t", "pcall(cjson.encode, t)"),
 	"decode":          forever("", "cjson.decode('1')"),
 	"decode deep":     forever("local s = ('['):rep(5000) .. (']'):rep(5000)", "pcall(cjson.decode, s)"),
+	"decode deepest":  forever("local s = ('['):rep(1000) .. (']'):rep(1000)", "cjson.decode(s)"),
 	"decode objects":  forever(`local s = '[' .. ('{"a":1},'):rep(1000) .. '1]'`, "cjson.decode(s)"),
 	"decode bytes":    forever(`local s = '"' .. ('\255'):rep(1e5) .. '"'`, "cjson.decode(s)"),
 	"sha1":            forever(long, "redis.sha1hex(s)"),

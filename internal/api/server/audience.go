@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"atoll/internal/data/glob"
 	"atoll/internal/island/pubsub"
 )
 
@@ -13,6 +12,7 @@ type audience struct {
 	mu      sync.Mutex // also guards the inboxes
 	inboxes [pubsub.Kinds]map[string]map[*inbox]bool
 	waiting int // the weight of all their messages
+	round   round
 }
 
 // A published message is shared by all that get it.
@@ -31,22 +31,20 @@ type inbox struct {
 	last     *published // several of its topics may match one message
 	weight   int
 	any      atomic.Bool
+	due      bool // it is in the next round
 }
 
 // Deliver is the broker's. As in Redis, a subscriber that falls too far behind is cut off, so that it knows of its loss.
-func (s *Server) Deliver(to pubsub.Topic, payload []byte) {
+func (s *Server) Deliver(to pubsub.Topic, patterns []string, payload []byte) {
 	a, m := &s.audience, &published{to, payload}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	before := a.waiting
 	a.give(a.inboxes[to.Kind][to.Name], m)
-	if to.Kind == pubsub.Channel {
-		name := []byte(to.Name)
-		for pattern, inboxes := range a.inboxes[pubsub.Pattern] {
-			if glob.Match(pattern, name) {
-				a.give(inboxes, m)
-			}
-		}
+	for _, pattern := range patterns {
+		a.give(a.inboxes[pubsub.Pattern][pattern], m)
 	}
+	a.sendCouriers(a.waiting - before)
 }
 
 func (a *audience) give(inboxes map[*inbox]bool, m *published) {
@@ -59,7 +57,9 @@ func (a *audience) give(inboxes map[*inbox]bool, m *published) {
 			in.messages, in.last = append(in.messages, m), m
 			in.weight, a.waiting = in.weight+m.weight(), a.waiting+m.weight()
 			in.any.Store(true)
-			in.sock.wake()
+			if !in.due {
+				in.due, a.round.due = true, append(a.round.due, in)
+			}
 		}
 	}
 }

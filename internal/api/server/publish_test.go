@@ -16,7 +16,7 @@ type heldBroker struct {
 
 func startWithBroker(t *testing.T) (*fake, *heldBroker) {
 	b := &heldBroker{calls: make(chan func(*pubsub.Broker), 8)}
-	b.Deliver = func(pubsub.Topic, []byte) { b.delivered++ }
+	b.Deliver = func(pubsub.Topic, []string, []byte) { b.delivered++ }
 	b.Subscribe(pubsub.Topic{Name: "alerts"}, 1)
 	return startWithUsers(t, Config{Timeout: 300 * time.Millisecond, WithBroker: func(do func(*pubsub.Broker)) { b.calls <- do }}), b
 }

@@ -17,10 +17,11 @@ type task struct {
 	resumeApart, ringFn func() // kept to avoid allocation
 
 	// These belong to whoever has claimed the task.
-	next   func() (moving, alive bool)
-	yield  func(moving bool) bool
-	shared bool // the goroutine that runs it has other work
-	timer  *time.Timer
+	next    func() (moving, alive bool)
+	yield   func(moving bool) bool
+	shared  bool // the goroutine that runs it has other work
+	visited bool // that is a courier's
+	timer   *time.Timer
 }
 
 const (
@@ -54,7 +55,8 @@ func (t *task) claim() bool {
 // resume gives a claimed task its turn.
 func (s *socket) resume(shared bool) {
 	s.shared = shared
-	switch moving, alive := s.next(); {
+	moving, alive := s.next()
+	switch s.visited = false; {
 	case moving:
 		go s.resumeApart()
 	case alive && !s.state.CompareAndSwap(claimed, waiting):

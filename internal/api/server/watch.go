@@ -83,7 +83,9 @@ func (c *conn) permitInStream(k *call) {
 // stream sends a listener its next updates. What the client is not ready for
 // stays with the watcher, which bounds it.
 func (c *conn) stream() {
-	c.sock.moveApart()
+	if !c.mayKeepCourier() {
+		c.sock.moveApart()
+	}
 	if c.subscriptions != nil {
 		c.renewInterest()
 	} else if c.stopping.Load() {

@@ -46,14 +46,18 @@ type Broker struct {
 	Boot  uint64 // differs in each run of each node
 	Links Links
 	Log   *slog.Logger
-	// Deliver gives a message to this node's own subscribers, which may keep it.
-	Deliver func(to Topic, payload []byte)
+	// Deliver gives a message to this node's own subscribers, which may keep it. patterns are the island's that match its channel.
+	Deliver func(to Topic, patterns []string, payload []byte)
+	// Busy reports that the node has much of what it was given still to send on. It may be nil.
+	Busy func() bool
 
 	route    Route
 	own, all interest
+	patterns patternIndex // of all
 	peers    []*peer
 	untold   map[Topic]bool // the parent has yet to hear their counts
 	asking
+	budget    budget
 	published uint64
 	seen      map[uint64]uint64 // the last message, by its publisher's boot
 }
@@ -62,6 +66,7 @@ type Broker struct {
 type peer struct {
 	id    string
 	below interest
+	inbound
 	outbox
 }
 
@@ -81,6 +86,12 @@ func (b *Broker) change(part *interest, t Topic, by int) {
 		part.add(t, by)
 		b.all.add(t, by)
 		b.mustTell(t)
+	}
+	if t.Kind == Pattern {
+		if b.patterns == nil {
+			b.patterns = patternIndex{}
+		}
+		b.patterns.set(t.Name, b.all.count(t) != 0)
 	}
 }
 
@@ -120,7 +131,9 @@ func (b *Broker) Step(now time.Duration, route Route) (next time.Duration) {
 		b.route, b.asked = route, 0
 	}
 	b.tellParent()
-	next = b.stepQuestions(now)
+	b.reviewQuestions(now)
+	next = b.work(now)
+	next = min(next, b.reviewAt())
 	for _, p := range b.peers {
 		b.flush(p)
 	}
@@ -156,7 +169,7 @@ func (b *Broker) Message(now time.Duration, from string, msg []byte) error {
 		b.forget(p)
 	case sayQuestion:
 		if q := readQuestion(r); r.Err() == nil {
-			b.passUp(now, q, p)
+			p.questions = append(p.questions, heldQuestion{question: q, since: now})
 		}
 	case sayAnswer:
 		if t, a := readTrip(r), readAnswer(r); r.Err() == nil {
@@ -164,8 +177,7 @@ func (b *Broker) Message(now time.Duration, from string, msg []byte) error {
 		}
 	case sayMessage:
 		if m := readMessage(r); r.Err() == nil {
-			p.taken += len(msg)
-			b.spread(m, p)
+			p.messages = append(p.messages, heldMessage{message: m, bytes: len(msg)})
 		}
 	case sayTaken:
 		p.flying -= int(r.Uint())

@@ -49,7 +49,7 @@ func newIsland(t *testing.T, parents ...string) *island {
 	for i, parent := range parents {
 		n := &node{island: is, id: fmt.Sprint(i), route: Route{Open: true, Parent: parent}}
 		n.Broker = Broker{Boot: uint64(i + 1), Links: n, Log: slog.New(slog.DiscardHandler),
-			Deliver: func(_ Topic, payload []byte) { n.got = append(n.got, string(payload)) }}
+			Deliver: func(_ Topic, _ []string, payload []byte) { n.got = append(n.got, string(payload)) }}
 		is.nodes = append(is.nodes, n)
 	}
 	return is

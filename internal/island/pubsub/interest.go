@@ -66,20 +66,6 @@ func (in *interest) add(t Topic, change int) {
 	}
 }
 
-// receivers counts the subscriptions that a message to a channel reaches.
-func (in *interest) receivers(to Topic) int {
-	n := in.count(to)
-	if to.Kind == Channel {
-		name := []byte(to.Name)
-		for pattern, count := range in.counts[Pattern] {
-			if glob.Match(pattern, name) {
-				n += count
-			}
-		}
-	}
-	return n
-}
-
 func (in *interest) topics() (all []Topic) {
 	for kind, counts := range in.counts {
 		for _, name := range slices.Sorted(maps.Keys(counts)) {
@@ -87,4 +73,30 @@ func (in *interest) topics() (all []Topic) {
 		}
 	}
 	return all
+}
+
+// A patternIndex has patterns by the text that all their matches start with.
+type patternIndex map[string]map[string]bool
+
+func (index patternIndex) set(pattern string, inUse bool) {
+	prefix, _ := glob.Split(pattern)
+	if index[prefix] == nil {
+		index[prefix] = map[string]bool{}
+	}
+	if index[prefix][pattern] = true; !inUse {
+		delete(index[prefix], pattern)
+	}
+	if len(index[prefix]) == 0 {
+		delete(index, prefix)
+	}
+}
+
+// candidates lists the patterns that may match a channel.
+func (index patternIndex) candidates(channel string) (patterns []string) {
+	for length := 0; length <= len(channel) && len(index) > 0; length++ {
+		if group := index[channel[:length]]; group != nil {
+			patterns = slices.AppendSeq(patterns, maps.Keys(group))
+		}
+	}
+	return patterns
 }

@@ -45,16 +45,17 @@ type outbox struct {
 }
 
 // spread sends a message every way that leads to a subscriber, but the way that it came.
-func (b *Broker) spread(m message, from *peer) {
-	if m.number <= b.seen[m.boot] { // the tree has changed under it
+func (b *Broker) spread(m message, patterns []string, from *peer) {
+	if b.budget.left -= itemSteps + nameSteps*len(b.peers); m.number <= b.seen[m.boot] { // the tree has changed under it
 		return
 	}
 	if b.seen == nil {
 		b.seen = map[uint64]uint64{}
 	}
 	b.seen[m.boot] = m.number
-	if b.own.receivers(m.to) > 0 {
-		b.Deliver(m.to, m.payload)
+	if n := b.receivers(&b.own, m.to, patterns); n > 0 {
+		b.budget.left -= receiverSteps * n
+		b.Deliver(m.to, patterns, m.payload)
 	}
 	if m.ups > 0 && b.route.Parent != "" {
 		m.ups--
@@ -63,7 +64,7 @@ func (b *Broker) spread(m message, from *peer) {
 	m.ups = 0
 	var msg []byte
 	for _, p := range b.peers {
-		if p != from && p.below.receivers(m.to) > 0 {
+		if p != from && b.receivers(&p.below, m.to, patterns) > 0 {
 			if msg == nil {
 				msg = m.encode()
 			}
@@ -112,8 +113,8 @@ func (b *Broker) classFor(p *peer) (class link.Class, ok bool) {
 }
 
 // crowded reports whether a message of this node's own would join a long queue.
-func (b *Broker) crowded(to Topic, ups uint64) bool {
+func (b *Broker) crowded(to Topic, patterns []string, ups uint64) bool {
 	return slices.ContainsFunc(b.peers, func(p *peer) bool {
-		return p.waitingBytes > crowdedBytes && (ups > 0 && p.id == b.route.Parent || p.below.receivers(to) > 0)
+		return p.waitingBytes > crowdedBytes && (ups > 0 && p.id == b.route.Parent || b.receivers(&p.below, to, patterns) > 0)
 	})
 }

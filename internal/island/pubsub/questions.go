@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"atoll/internal/data/glob"
 	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
 )
@@ -42,6 +41,7 @@ type Question struct {
 	number uint64
 	answer *Answer
 	ups    uint64
+	search search
 }
 
 // An Answer is the host's.
@@ -104,22 +104,23 @@ func (b *Broker) Ask(q *Question) {
 	q.number, b.questions = b.numbered, append(b.questions, q)
 }
 
-func (b *Broker) stepQuestions(now time.Duration) (next time.Duration) {
+// reviewQuestions refuses those that are late, and has the rest go again after a silence.
+func (b *Broker) reviewQuestions(now time.Duration) {
+	if len(b.questions) > 0 && now >= b.soonest {
+		b.dropLate(now)
+	}
+	if b.asked == 0 || now >= b.heardAt+b.patience() {
+		b.asked, b.heardAt = 0, now
+	}
+}
+
+func (b *Broker) patience() time.Duration { return 2*b.route.RoundTrip + askAgain }
+
+func (b *Broker) reviewAt() time.Duration {
 	if len(b.questions) == 0 {
 		return math.MaxInt64
 	}
-	if now >= b.soonest {
-		b.dropLate(now)
-	}
-	patience := 2*b.route.RoundTrip + askAgain
-	if b.asked == 0 || now >= b.heardAt+patience {
-		b.asked, b.heardAt = 0, now
-	}
-	for b.route.Open && b.asked < len(b.questions) {
-		b.askNext(now)
-	}
-	b.endAnswered()
-	return min(b.soonest, b.heardAt+patience)
+	return min(b.soonest, b.heardAt+b.patience())
 }
 
 func (b *Broker) dropLate(now time.Duration) {
@@ -138,40 +139,58 @@ func (b *Broker) dropLate(now time.Duration) {
 	b.questions = kept
 }
 
-// askNext sends the first question that has not gone, for itself and the like ones behind it.
-func (b *Broker) askNext(now time.Duration) {
-	q := b.questions[b.asked]
-	if b.asked++; q.answer != nil {
-		return
-	}
-	for b.asked < len(b.questions) && b.questions[b.asked].Verb == q.Verb && slices.Equal(b.questions[b.asked].Topics, q.Topics) {
+// askNext sends the first question that has not gone, for itself and the like ones behind it. It reports whether there was one.
+func (b *Broker) askNext(now time.Duration) bool {
+	for b.asked < len(b.questions) && b.questions[b.asked].answer != nil {
 		b.asked++
 	}
-	b.passUp(now, question{trip{boot: b.Boot, first: q.number, last: b.questions[b.asked-1].number}, q.Verb, q.Topics}, nil)
-}
-
-func (b *Broker) endAnswered() {
-	for len(b.questions) > 0 {
-		q := b.questions[0]
-		if q.answer == nil || q.Verb == Publish && b.crowded(q.Topics[0], q.ups) {
-			return
-		}
-		b.questions[0], b.questions, b.asked = nil, b.questions[1:], max(0, b.asked-1)
-		if q.Verb == Publish {
-			b.published++
-			b.spread(message{b.Boot, b.published, q.ups, q.Topics[0], q.Payload}, nil)
-		}
-		q.Done(q.answer)
+	if !b.route.Open || b.asked == len(b.questions) {
+		return false
 	}
+	q, end := b.questions[b.asked], b.asked+1
+	for end < len(b.questions) && b.questions[end].Verb == q.Verb && slices.Equal(b.questions[end].Topics, q.Topics) {
+		end++
+	}
+	if b.passUp(now, question{trip{boot: b.Boot, first: q.number, last: b.questions[end-1].number}, q.Verb, q.Topics}, &q.search, nil) {
+		b.asked = end
+	}
+	return true
 }
 
-// passUp takes a question from a child, or with nil from this node.
-func (b *Broker) passUp(now time.Duration, q question, from *peer) {
-	if from != nil {
-		q.path = append(q.path, from.id)
-		if q.verb == Publish && b.all.receivers(q.topics[0]) > from.below.receivers(q.topics[0]) {
-			q.ups = uint64(len(q.path))
+// endNext ends the first question, and reports false if that must wait for something else than a Step.
+func (b *Broker) endNext() bool {
+	if len(b.questions) == 0 || b.questions[0].answer == nil {
+		return false
+	}
+	q := b.questions[0]
+	if q.Verb == Publish {
+		if !b.find(&q.search, Publish, q.Topics) {
+			return true
 		}
+		to, patterns := q.Topics[0], q.search.found
+		if b.crowded(to, patterns, q.ups) || b.awaitsSubscribers(to, patterns) {
+			return false
+		}
+		b.published++
+		b.spread(message{b.Boot, b.published, q.ups, to, q.Payload}, patterns, nil)
+	}
+	b.questions[0], b.questions, b.asked = nil, b.questions[1:], max(0, b.asked-1)
+	b.budget.left -= itemSteps
+	q.Done(q.answer)
+	return true
+}
+
+// passUp takes a question from a child, or with nil from this node. It reports false if its search must first go on.
+func (b *Broker) passUp(now time.Duration, q question, s *search, from *peer) bool {
+	marksPath := from != nil && q.verb == Publish
+	if (marksPath || b.route.Parent == "") && !b.find(s, q.verb, q.topics) {
+		return false
+	}
+	if b.budget.left -= itemSteps + receiverSteps*len(q.topics); from != nil {
+		q.path = append(q.path, from.id)
+	}
+	if marksPath && b.receivers(&b.all, q.topics[0], s.found) > b.receivers(&from.below, q.topics[0], s.found) {
+		q.ups = uint64(len(q.path))
 	}
 	switch {
 	case len(q.path) > maxHops:
@@ -179,8 +198,9 @@ func (b *Broker) passUp(now time.Duration, q question, from *peer) {
 		b.tellParent()
 		b.Links.Send(b.route.Parent, link.Write, wire.AppendList(append(q.append(begin(sayQuestion)), byte(q.verb)), q.topics, Topic.append))
 	case b.route.Open:
-		b.passDown(now, q.trip, b.all.answer(q.verb, q.topics))
+		b.passDown(now, q.trip, b.answer(q, s))
 	}
+	return true
 }
 
 func (b *Broker) passDown(now time.Duration, t trip, a *Answer) {
@@ -200,28 +220,24 @@ func (b *Broker) passDown(now time.Duration, t trip, a *Answer) {
 	}
 }
 
-func (in *interest) answer(verb Verb, topics []Topic) *Answer {
+func (b *Broker) answer(q question, s *search) *Answer {
 	a := new(Answer)
-	switch verb {
+	switch q.verb {
 	case Publish:
-		a.Counts = []uint64{uint64(in.receivers(topics[0]))}
+		a.Counts = []uint64{uint64(b.receivers(&b.all, q.topics[0], s.found))}
 	case Count:
-		for _, t := range topics {
-			a.Counts = append(a.Counts, uint64(in.count(t)))
+		for _, t := range q.topics {
+			a.Counts = append(a.Counts, uint64(b.all.count(t)))
 		}
 	case List:
-		size := 0
-		for name := range in.counts[topics[0].Kind] {
-			if !glob.Match(topics[0].Name, []byte(name)) {
-				continue
-			}
-			if a.Names, size = append(a.Names, name), size+len(name)+1; size > MaxListBytes {
-				return &Answer{Counts: []uint64{1}}
-			}
+		if s.size > MaxListBytes {
+			return &Answer{Counts: []uint64{1}}
 		}
-		slices.Sort(a.Names)
+		slices.Sort(s.found)
+		a.Names = s.found
+		b.budget.left -= itemSteps * len(s.found)
 	case Totals:
-		a.Counts = []uint64{uint64(len(in.counts[Pattern])), uint64(in.weight)}
+		a.Counts = []uint64{uint64(len(b.all.counts[Pattern])), uint64(b.all.weight)}
 	}
 	return a
 }

@@ -12,7 +12,8 @@ import (
 // A Coder writes and reads states against what both ends already know, so that
 // batches, chunks and the store's memory share one compact format:
 //
-//	state   = count, then for each origin in order: dot, and the rest of a sibling unless replaced
+//	state   = count, then for each origin in order: dot, and the rest of a sibling unless replaced.
+//	          Siblings that a chore has left come before their origin's last dot, and are counted too
 //	dot     = origin number × 4 + form, seq
 //	sibling = dot, stamp, writer, then by form: set: value; deleted: nothing; any later write: base, tallies
 //	hidden  = optionally a loss: dot with no form, stamp, cause; then a sibling
@@ -101,7 +102,7 @@ func ReadState(r *wire.Reader) State {
 
 // AppendState appends s.
 func (c *Coder) AppendState(b []byte, s State) []byte {
-	count, masked := uint64(len(s.context)), s.needsMasks()
+	count, masked := uint64(len(s.context)+s.leftByChores()), s.needsMasks()
 	if masked {
 		count += withMasks
 	}
@@ -114,12 +115,13 @@ func (c *Coder) AppendState(b []byte, s State) []byte {
 	b = wire.AppendUint(b, count)
 	live := s.siblings
 	for _, d := range s.context {
-		if len(live) > 0 && live[0].Dot == d {
-			if b = c.appendSibling(b, &live[0]); masked {
+		replaced := true
+		for ; len(live) > 0 && live[0].Dot.Origin == d.Origin; live = live[1:] {
+			if b, replaced = c.appendSibling(b, &live[0]), live[0].Dot != d; masked {
 				b = c.appendOptional(b, &live[0])
 			}
-			live = live[1:]
-		} else {
+		}
+		if replaced {
 			b = c.AppendDot(b, d)
 		}
 	}
@@ -129,7 +131,7 @@ func (c *Coder) AppendState(b []byte, s State) []byte {
 // ReadState reads what AppendState wrote.
 func (c *Coder) ReadState(r *wire.Reader) State {
 	firstDot, firstSibling := len(c.dots), len(c.siblings)
-	var last frontier.Origin
+	var last frontier.Dot
 	n := r.Uint() // a false count fails at the input's end
 	if c.Short {
 		if n&1 != 0 {
@@ -143,13 +145,15 @@ func (c *Coder) ReadState(r *wire.Reader) State {
 	}
 	for ; n > 0; n-- {
 		d, form := c.readDot(r)
-		if d.Origin <= last {
+		if d.Origin > last.Origin {
+			c.dots = append(c.dots, d)
+		} else if d.Origin == last.Origin && d.Seq > last.Seq && len(c.siblings) > firstSibling && c.siblings[len(c.siblings)-1].Dot == last {
+			c.dots[len(c.dots)-1] = d
+		} else {
 			r.Fail()
 			break
 		}
-		last = d.Origin
-		c.dots = append(c.dots, d)
-		if form == formNone {
+		if last = d; form == formNone {
 			continue
 		}
 		if c.readSibling(r, d, form); masked {

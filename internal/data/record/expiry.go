@@ -156,7 +156,10 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
 		marker.base.endHead(c, early)
 	}
 	s.touch(&marker)
-	s.passOn(&marker, nil)
+	if s.passOn(&marker, nil); marker.base.kind != TypeString && c.Revives { // see chore.go
+		hidden = slices.DeleteFunc(hidden, func(a Sibling) bool { return a.base.kind == TypeString })
+		return s.leaving(dot, append(s.beatenSiblings(), marker)...), hidden
+	}
 	return State{mergeContexts(nil, s.context, []frontier.Dot{dot}), []Sibling{marker.Clone()}}, hidden
 }
 

@@ -184,7 +184,7 @@ func (f *Floor) Above(s, held State) State {
 		return s
 	}
 	gone := func(d frontier.Dot) bool { return !held.hasSeen(d) && f.Records.Has(d) }
-	if !slices.ContainsFunc(s.context, gone) {
+	if !slices.ContainsFunc(s.context, gone) && !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return gone(a.Dot) }) {
 		return s
 	}
 	return State{slices.DeleteFunc(slices.Clone(s.context), func(d frontier.Dot) bool { return gone(d) && f.Records.HasRange(upTo(d)) }), s.WithoutSiblings(gone).siblings}

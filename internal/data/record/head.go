@@ -108,6 +108,8 @@ type Head struct {
 	Live   frontier.Frontier // the records whose rows it shows
 	// Contested says that a head or a row of the key may have lost a merge. The caller must also set it if the key may have a history.
 	Contested bool
+	// Leaves says that a chore may leave its own log's siblings; see chore.go. Only a host sets it.
+	Leaves bool
 
 	seen, deleted, expired frontier.Frontier
 	predating, lapsed      frontier.Frontier
@@ -160,13 +162,7 @@ func (h *Head) Within(f frontier.Frontier) bool { return f.Covers(h.seen) }
 
 // extended is e with the records of a log that follow its last write of s, up to dot.
 func (s State) extended(e extent, dot frontier.Dot) extent {
-	since := upTo(dot)
-	for _, d := range s.context {
-		if d.Origin == dot.Origin {
-			since.First = d.Seq + 1
-		}
-	}
-	e.live, e.tends = e.live.Add(since), nil
+	e.live, e.tends = e.live.Add(frontier.Range{Origin: dot.Origin, First: s.firstUnnamed(dot.Origin), Last: dot.Seq}), nil
 	return e
 }
 
@@ -178,8 +174,7 @@ func (s State) touch(next *Sibling) {
 	}
 }
 
-// Rewritten is the record at dot that changes nothing of s but its version. It goes with the end of rows that
-// have lost, since a third island may still show them. The result shares no memory with s.
+// Rewritten is Stepped below feature level 2.
 func (s State) Rewritten(dot frontier.Dot) (next State, hidden []Sibling) {
 	same := s.winner().Clone()
 	if !s.Written() || same.base.isStock() {
@@ -199,7 +194,7 @@ func (s State) Rewritten(dot frontier.Dot) (next State, hidden []Sibling) {
 	return s.leaving(dot, append([]Sibling{step}, kept.siblings...)...), s.Losing()
 }
 
-// outlasts reports whether the record at dot can leave all the siblings of s as they are: it must replace those of its own log.
+// outlasts reports whether the record at dot can leave all the siblings of s as they are: below feature level 2 it must replace those of its own log.
 // A chore does so if it can. A copy would be a conflict of any write that has replaced the original, and is still on its way.
 func (s State) outlasts(dot frontier.Dot) bool {
 	return s.Written() && !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.Dot.Origin == dot.Origin })

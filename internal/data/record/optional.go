@@ -33,6 +33,7 @@ const (
 	hasScore                        // 8 bytes
 	hasPin                          // see pin.go
 	hasSpent                        // see windows.go
+	isStep                          // with no bytes; see chore.go
 	unknownParts
 )
 
@@ -67,6 +68,9 @@ func (s *Sibling) mask() mask {
 	}
 	if s.base.dated {
 		m |= isDated
+	}
+	if s.base.step {
+		m |= isStep
 	}
 	if s.score != 0 {
 		m |= hasScore
@@ -163,7 +167,7 @@ func (c *Coder) readOptional(r *wire.Reader) {
 	if m&hasScore != 0 {
 		s.score = math.Float64frombits(r.Fixed())
 	}
-	s.base.dated = m&isDated != 0
+	s.base.dated, s.base.step = m&isDated != 0, m&isStep != 0
 	if m&hasPin != 0 {
 		s.base.pin = c.readPin(r)
 	}

@@ -38,8 +38,11 @@ func (s State) Unseen(writes []Sibling) State {
 	if len(writes) == 0 {
 		return s
 	}
-	s = s.without(writes)
-	s.context = slices.DeleteFunc(slices.Clone(s.context), among(writes))
+	inTheirLogs := func(d frontier.Dot) bool {
+		return slices.ContainsFunc(writes, func(a Sibling) bool { return a.Dot.Origin == d.Origin })
+	}
+	s = s.WithoutSiblings(inTheirLogs)
+	s.context = slices.DeleteFunc(slices.Clone(s.context), inTheirLogs)
 	return s
 }
 

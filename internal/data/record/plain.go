@@ -23,7 +23,7 @@ const (
 )
 
 func (c *Coder) isPlain(s State) bool {
-	if len(s.context) != 1 || len(s.siblings) != 1 {
+	if len(s.context) != 1 || len(s.siblings) != 1 || s.siblings[0].Dot != s.context[0] {
 		return false
 	}
 	one := &s.siblings[0]

@@ -211,7 +211,7 @@ func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
 	for _, a := range h.Lost(t, row) {
 		hidden = append(hidden, a.losing(&base{dot: w.Dot, stamp: w.Stamp}, lapsed))
 	}
-	if shown.outlasts(w.Dot) && !slices.ContainsFunc(row.siblings, h.recounts) {
+	if h.canLeave(shown, w.Dot) && !slices.ContainsFunc(row.siblings, h.recounts) {
 		return row.leaving(w.Dot, shown.siblings...), hidden
 	}
 	kept := *shown.winner()
@@ -220,6 +220,10 @@ func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
 	}
 	kept.Dot, kept.Stamp = w.Dot, row.Stamp()
 	return row.leaving(w.Dot, kept), append(shown.Losing(), hidden...)
+}
+
+func (h *Head) canLeave(row State, dot frontier.Dot) bool {
+	return h.Leaves && row.Written() || row.outlasts(dot)
 }
 
 // WithoutDismissed is the record at dot that archives a row's loser of some version, or else that would be shown once a DEL hid just its winner.
@@ -231,7 +235,7 @@ func (h *Head) WithoutDismissed(t Type, row State, version string, dot frontier.
 			continue
 		}
 		hidden = slices.DeleteFunc(losers, func(a Sibling) bool { return a.base.id() != g.base.id() })
-		if rest := row.without(hidden); rest.outlasts(dot) && h.Shown(t, rest).SameVersion(h.Shown(t, row)) {
+		if rest := row.without(hidden); h.canLeave(rest, dot) && h.Shown(t, rest).SameVersion(h.Shown(t, row)) {
 			return row.leaving(dot, rest.siblings...), hidden
 		}
 	}

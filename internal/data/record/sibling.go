@@ -51,6 +51,7 @@ type base struct {
 	kind   Type   // if it is no string, value is an extent; see head.go
 	empty  bool   // it is a head with no member
 	dated  bool   // see stream_rows.go
+	step   bool   // it is no value, but a step of the version; see chore.go
 }
 
 // A tally is all the increments that one origin has made on one base, or with one floor. An origin
@@ -156,7 +157,7 @@ func group(siblings []Sibling) []Sibling {
 	if len(siblings) < 2 {
 		return siblings
 	}
-	sorted := slices.Clone(siblings)
+	sorted := withoutSteps(slices.Clone(siblings))
 	sharePins(sorted)
 	slices.SortFunc(sorted, func(a, b Sibling) int {
 		return cmp.Or(b.base.compare(&a.base), cmp.Compare(b.Stamp, a.Stamp), CompareDots(b.Dot, a.Dot))

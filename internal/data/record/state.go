@@ -3,10 +3,10 @@
 //
 // A state is a multi-value register. Its context holds, for each origin, the last
 // dot that wrote the key. Its siblings are the writes that no other write has seen.
-// Every write of an origin sees that origin's earlier ones, so an origin has at most
-// one sibling, and its dot is the one in the context. Per origin, then, states form
-// a chain: 1 live, 1 replaced, 2 live, 2 replaced, and so on. Join takes the
-// further of each pair, which makes it commutative, associative and idempotent.
+// Join keeps each sibling unless the other state has seen it and lacks it, which makes
+// it commutative, associative and idempotent. An app's write replaces all that it has
+// seen, so as a rule an origin has at most one sibling, with the dot in the context.
+// From feature level 2 a host's chore may leave earlier ones; see chore.go.
 //
 // Join never picks a winner and never adds. Both happen on reading.
 package record
@@ -23,7 +23,7 @@ import (
 // The zero State is a key that was never written.
 type State struct {
 	context  []frontier.Dot // sorted by origin, one for each
-	siblings []Sibling      // sorted by origin; each dot is in context
+	siblings []Sibling      // sorted by dot; the context has seen each
 }
 
 // IsZero reports whether the key was never written.
@@ -83,7 +83,9 @@ func (s State) Covers(t State) bool {
 		if len(mine) == 0 || mine[0].Origin != d.Origin || mine[0].Seq < d.Seq {
 			return false
 		}
-		if mine[0].Seq == d.Seq && s.HasSibling(d) && !t.HasSibling(d) {
+	}
+	for i := range s.siblings {
+		if t.hasReplaced(s.siblings[i].Dot) {
 			return false
 		}
 	}
@@ -118,7 +120,7 @@ func (j *Joiner) Join(a, b State) State {
 func (s State) refilled(a, b State) State {
 	siblings := s.siblings[:0]
 	for x, y := a.siblings, b.siblings; len(x)+len(y) > 0; {
-		if len(y) == 0 || len(x) > 0 && x[0].Dot.Origin <= y[0].Dot.Origin {
+		if len(y) == 0 || len(x) > 0 && CompareDots(x[0].Dot, y[0].Dot) <= 0 {
 			if !b.hasReplaced(x[0].Dot) {
 				siblings = append(siblings, x[0])
 			}

@@ -10,15 +10,15 @@ import (
 // it joins no heads, whose deadlines may differ, and it keeps no key in being that a DEL or an expiry has seen all of.
 
 // Tended is the record at dot that adds a chore's rows to one head of s, and leaves the others as they are.
-// It reports false if it would have to replace a write that is no part of the collection. The result shares no memory with s.
+// It reports false if s is no collection. The result shares no memory with s.
 func (s State) Tended(dot frontier.Dot) (next State, ok bool) {
 	t := s.Type()
 	counts := func(a Sibling) bool { return a.exists() && a.base.kind == t && !s.losesAsHead(&a) }
-	i := slices.IndexFunc(s.siblings, func(a Sibling) bool { return a.Dot.Origin == dot.Origin })
+	i := slices.IndexFunc(s.siblings, func(a Sibling) bool { return a.Dot.Origin == dot.Origin && counts(a) })
 	if i < 0 {
 		i = slices.IndexFunc(s.siblings, counts)
 	}
-	if t == TypeString || i < 0 || !counts(s.siblings[i]) {
+	if t == TypeString || i < 0 {
 		return State{}, false
 	}
 	head := s.siblings[i]
@@ -31,13 +31,11 @@ func (s State) Tended(dot frontier.Dot) (next State, ok bool) {
 		e.event = StreamTended
 	}
 	head.Dot, head.base.value, head.life = dot, e.encode(), head.life.after(wrote)
-	others := slices.DeleteFunc(slices.Clone(s.siblings), func(a Sibling) bool { return a.Dot.Origin == dot.Origin })
+	others := slices.Clone(s.siblings)
+	if others[i].Dot.Origin == dot.Origin {
+		others = slices.Delete(others, i, i+1)
+	}
 	return s.leaving(dot, append(others, head)...), true
-}
-
-// UnitesHeads reports whether s is a collection whose members come from heads on several bases.
-func (s State) UnitesHeads() bool {
-	return s.Type() != TypeString && len(group(s.without(s.Losing()).siblings)) > 1
 }
 
 // joinChores is the part of join for chores. The readers of a stream wait for the event of one.

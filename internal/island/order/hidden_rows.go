@@ -104,7 +104,9 @@ func (s *sequencer) tidyRow(st *step, o *opened, row record.State) {
 		if !o.fits() { // a write is ahead of its head, which will come
 			return
 		}
-		if o.note(next); o.kind == record.TypeStream {
+		if head.Leaves && !next.HasSibling(s.builder.Next()) && o.kind != record.TypeStream {
+			o.archived = true
+		} else if o.note(next); o.kind == record.TypeStream {
 			o.event = record.StreamTended - record.EntryAdded
 		}
 	}

@@ -21,7 +21,7 @@ type opened struct {
 	byCommand      bool // of a stream, which chooses how its rows merge
 	changed, added bool
 	mayBeNew       bool
-	archived       bool         // rows that have lost with their head
+	archived       bool         // or otherwise tidied rows, which needs a new version
 	event          record.Event // of the last row that has changed
 }
 
@@ -77,6 +77,7 @@ func (s *sequencer) lookAt(st *step) *opened {
 	s.closeRows()
 	state := s.living(st).Clone()
 	s.opened = opened{step: *st, is: true, kind: st.op.Opens(), state: state, head: state.Head(), stamp: s.turns.under.LeastStamp(state)}
+	s.opened.head.Leaves = s.Level >= level.Chores.Level
 	return &s.opened
 }
 
@@ -95,10 +96,7 @@ func (s *sequencer) closeRows() {
 	}
 	op := &o.step.op
 	if o.is = false; !o.changed && o.archived {
-		if !s.tendHead(o) {
-			next, hidden := o.state.Rewritten(s.builder.Next())
-			s.add(op.Key, next, s.unaged(o.state, hidden))
-		}
+		s.stepHead(o)
 		return
 	} else if !o.changed {
 		s.add(op.Key, o.state, nil)
@@ -121,9 +119,20 @@ func (s *sequencer) closeRows() {
 	s.add(op.Key, next, s.unaged(o.state, hidden))
 }
 
-// tendHead logs a head that is no app's write, if it can. One that follows lost rows should archive their head too, unless it would join two that count.
+// stepHead gives the open key another version, and changes nothing else.
+func (s *sequencer) stepHead(o *opened) {
+	if o.head.Leaves {
+		next, hidden := o.state.Stepped(s.builder.Next())
+		s.add(o.step.op.Key, next, hidden)
+	} else {
+		next, hidden := o.state.Rewritten(s.builder.Next())
+		s.add(o.step.op.Key, next, s.unaged(o.state, hidden))
+	}
+}
+
+// tendHead logs a head that is no app's write, if it can.
 func (s *sequencer) tendHead(o *opened) bool {
-	if s.Level < level.Chores.Level || o.archived && !o.state.UnitesHeads() {
+	if !o.head.Leaves {
 		return false
 	}
 	next, ok := o.state.Tended(s.builder.Next())

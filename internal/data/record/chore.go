@@ -77,6 +77,6 @@ func (s State) beatenSiblings() []Sibling {
 	if !s.Forked() {
 		return nil
 	}
-	beaten := s.unite(group(s.siblings))
+	beaten := s.unite(s.groups())
 	return s.only(func(a *Sibling) bool { return slices.Contains(beaten, a.base.id()) }).siblings
 }

@@ -155,7 +155,7 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
 	if marker.base.kind != TypeString {
 		marker.base.endHead(c, early)
 	}
-	s.touch(&marker)
+	s.touch(&marker, false)
 	if s.passOn(&marker, nil); marker.base.kind != TypeString && c.Revives { // see chore.go
 		hidden = slices.DeleteFunc(hidden, func(a Sibling) bool { return a.base.kind == TypeString })
 		return s.leaving(dot, append(s.beatenSiblings(), marker)...), hidden

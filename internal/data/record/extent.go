@@ -7,13 +7,16 @@ import (
 
 // An extent is the value of a head's base. Those of two heads join.
 //
-//	extent = headMark, event, live, deleted, expired, endedAt, deletedAt, and at feature level 2: optionally tends, and then if it revives: predating, lapsed
+//	extent = headMark, event and marks, live, deleted, expired, endedAt, deletedAt,
+//	         and at feature level 2: adds if it is marked, optionally tends, and then if it revives: predating, lapsed
 type extent struct {
 	event                  Event
 	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
 	endedAt                int64             // the last deadline at which the key has ended
 	deletedAt              int64             // a hash's earlier bases, or a set's earlier rows, have lost to a delete: a string's, or one that followed an uncertain write
 	tends                  frontier.Frontier // the write that a chore has added its rows to; see tended.go
+	adds                   frontier.Frontier // the last writes that may have added members, unless its own write did; see hollow.go
+	upgraded               bool              // it was written at feature level 2
 
 	// revives says that the key has ended, or was deleted after a doubt, at feature level 2; see revival.go. Only then are there these two sets of expired records.
 	revives   bool
@@ -32,9 +35,23 @@ func MayBeHead(value []byte) bool {
 	return len(value) > len(headMark) && string(value[:len(headMark)]) == headMark
 }
 
+// The marks share a byte with the event.
+const (
+	isUpgraded = 0x40
+	hasAdds    = 0x80
+	eventBits  = isUpgraded - 1
+)
+
 func (e *extent) encode() []byte {
 	b := append(append(make([]byte, 0, 32), headMark...), byte(e.event))
-	if b = wire.AppendInt(wire.AppendInt(e.expired.Append(e.deleted.Append(e.live.Append(b))), e.endedAt), e.deletedAt); len(e.tends) > 0 || e.revives {
+	if e.upgraded {
+		b[len(headMark)] |= isUpgraded
+	}
+	if b = wire.AppendInt(wire.AppendInt(e.expired.Append(e.deleted.Append(e.live.Append(b))), e.endedAt), e.deletedAt); len(e.adds) > 0 {
+		b[len(headMark)] |= hasAdds
+		b = e.adds.Append(b)
+	}
+	if len(e.tends) > 0 || e.revives {
 		b = e.tends.Append(b)
 	}
 	if e.revives {
@@ -50,7 +67,12 @@ func (a *base) extent() extent {
 	}
 	r := wire.NewReader(a.value)
 	r.Take(len(headMark))
-	e := extent{event: Event(r.Byte()) % Events, live: frontier.Read(r), deleted: frontier.Read(r), expired: frontier.Read(r), endedAt: r.Int(), deletedAt: r.Int()}
+	marks := r.Byte()
+	e := extent{event: Event(marks&eventBits) % Events, upgraded: marks&isUpgraded != 0,
+		live: frontier.Read(r), deleted: frontier.Read(r), expired: frontier.Read(r), endedAt: r.Int(), deletedAt: r.Int()}
+	if marks&hasAdds != 0 {
+		e.adds = frontier.Read(r)
+	}
 	if r.Len() > 0 {
 		e.tends = frontier.Read(r)
 	}
@@ -94,6 +116,7 @@ func (e *extent) expire(at int64) {
 
 func (e *extent) join(other extent) {
 	e.joinChores(other)
+	e.adds, e.upgraded = unionIfBoth(e.adds, other.adds), e.upgraded || other.upgraded
 	e.deleted, e.expired, e.endedAt = e.deleted.Union(other.deleted), e.expired.Union(other.expired), max(e.endedAt, other.endedAt)
 	e.live, e.deletedAt = e.live.Union(other.live).Minus(e.deleted), max(e.deletedAt, other.deletedAt)
 	if other.revives {

@@ -59,7 +59,7 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 			}
 			continue
 		}
-		if other.exists() && (!first.exists() || first.deadline() != 0 && (deadline == 0 || deadline > first.deadline())) {
+		if other.exists() && !e.empties(other, &own) && (!first.exists() || first.deadline() != 0 && (deadline == 0 || deadline > first.deadline())) {
 			first.life, first.base.empty, e.event = other.life, false, own.event
 		}
 		e.join(own)
@@ -77,7 +77,7 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 
 // losesAsHead reports whether a head among the siblings of s is a loser.
 func (s State) losesAsHead(a *Sibling) bool {
-	groups := group(s.siblings)
+	groups := s.groups()
 	return a.exists() && (groups[0].base.kind == TypeString || slices.Contains(s.unite(groups), a.base.id()))
 }
 
@@ -162,14 +162,17 @@ func (h *Head) Within(f frontier.Frontier) bool { return f.Covers(h.seen) }
 
 // extended is e with the records of a log that follow its last write of s, up to dot.
 func (s State) extended(e extent, dot frontier.Dot) extent {
-	e.live, e.tends = e.live.Add(frontier.Range{Origin: dot.Origin, First: s.firstUnnamed(dot.Origin), Last: dot.Seq}), nil
+	e.live, e.tends, e.adds = e.live.Add(frontier.Range{Origin: dot.Origin, First: s.firstUnnamed(dot.Origin), Last: dot.Seq}), nil, nil
 	return e
 }
 
 // touch puts the write of next, which only moves or reaches the deadline of a head, in its extent.
-func (s State) touch(next *Sibling) {
+func (s State) touch(next *Sibling, namesAdds bool) {
 	if next.base.kind != TypeString {
 		e := s.extended(next.base.extent(), next.Dot)
+		if namesAdds {
+			e.adds, e.upgraded = s.lastAdds(), true
+		}
 		next.base.value = e.encode()
 	}
 }
@@ -183,7 +186,7 @@ func (s State) Rewritten(dot frontier.Dot) (next State, hidden []Sibling) {
 	if same.Dot, same.Stamp, same.ties = dot, s.Stamp(), slices.Clone(s.TiesAt(dot, false)); same.base.kind == TypeString {
 		same.life = same.life.stepped(dot.Origin)
 	}
-	s.touch(&same)
+	s.touch(&same, false)
 	s.passOn(&same, nil)
 	kept := s.only(func(a *Sibling) bool { return a.base.compare(&same.base) == 0 && !a.life.did(ended) })
 	if same.base.kind != TypeString || !kept.outlasts(dot) || kept.winner().increments() != same.increments() {
@@ -253,7 +256,10 @@ func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, h
 		e.expired = e.expired.Union(e.live)
 	}
 	e = s.extended(e, w.Dot)
-	e.event, w.Stamp = event, max(w.Stamp, s.Stamp())
+	e.event, e.upgraded, w.Stamp = event, e.upgraded || op.Pins, max(w.Stamp, s.Stamp())
+	if op.OnlyRemoves && op.Pins && !empty {
+		e.adds = s.lastAdds()
+	}
 
 	in := new(setRoom)
 	head, by := &in.siblings[0], Op{Several: op.Several, Absent: op.Absent, RestsOn: op.RestsOn, Timing: op.Timing, Delta: op.Delta, setting: op.setting}
@@ -265,7 +271,9 @@ func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, h
 	if !winner.exists() || doubted && !op.Pins || winner.base.pin != nil && e.deleted.Has(winner.base.dot) {
 		*head = winner.overwritten(&by, w)
 		if head.base.begin(t, e, empty); t == TypeStream {
-			head.base.raisePin(winner.base.pinned().rank, 0)
+			if head.base.raisePin(winner.base.pinned().rank, 0); op.Pins && winner.base.kind == TypeString {
+				head.base.raisePin(e.deletedAt, 0)
+			}
 		} else if winner.exists() {
 			head.base.joinPin(pin{retyped: winner.base.pinned().retyped})
 		}

@@ -1,6 +1,10 @@
 package record
 
-import "slices"
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
 
 // MayBeHollow reports whether s is a hash, set or sorted set that may have no member left, though its head exists.
 // Each of two islands can remove some, and so neither sees the last one go.
@@ -16,5 +20,25 @@ func (a *base) lastEvent() Event {
 	if !MayBeHead(a.value) {
 		return WasSet
 	}
-	return Event(a.value[len(headMark)])
+	return Event(a.value[len(headMark)] & eventBits)
+}
+
+// A removal or a change of deadline adds no member. So from feature level 2 its head names the last writes that may have.
+// If a DEL has seen those, the head has no member left. It must then neither keep its key in being, nor give its deadline to a new collection.
+
+// lastAdds is what the next write of s names so.
+func (s State) lastAdds() (adds frontier.Frontier) {
+	for i := range s.siblings {
+		if a := &s.siblings[i]; len(a.base.extent().adds) > 0 {
+			adds = adds.Union(a.base.extent().adds)
+		} else if a.base.kind != TypeString {
+			adds = adds.Add(only(a.Dot))
+		}
+	}
+	return adds
+}
+
+// empties reports whether the deletes in e leave no member of a head, whose extent is own.
+func (e *extent) empties(head *Sibling, own *extent) bool {
+	return len(own.adds) > 0 && e.deleted.Covers(own.adds) || own.upgraded && head.base.kind.isSet() && head.Stamp < e.deletedAt
 }

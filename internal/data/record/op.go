@@ -121,6 +121,7 @@ type Op struct {
 	Timing      Timing             // for Set and Expire
 	setting     uint16             // see On
 	KeepsRows   bool               // the members that it replaces go to their histories. It does not travel
+	OnlyRemoves bool               // for Open: its command has added no member. It does not travel
 	Pins        bool               // it may; see pin.go. It does not travel
 	Windows     bool               // an Incr may say what its key has spent; see windows.go. It does not travel
 	Freed       bool               // for IfVersion: a write since that version may have been freed. It does not travel

@@ -158,7 +158,7 @@ func (s State) winner() *Sibling {
 	if len(s.siblings) == 0 {
 		return &neverWritten
 	}
-	groups := group(s.siblings)
+	groups := s.groups()
 	if !s.Forked() {
 		return &groups[0]
 	}
@@ -273,7 +273,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 		}
 	case op.Kind == Expire && op.Timing.Rule() != passed:
 		in.siblings[0] = winner.retimed(op, w)
-		s.touch(&in.siblings[0])
+		s.touch(&in.siblings[0], op.Pins)
 	case op.Merging == Amends && existed:
 		in.siblings[0] = winner.amended(op.Value, w)
 	default:

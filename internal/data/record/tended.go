@@ -24,7 +24,7 @@ func (s State) Tended(dot frontier.Dot) (next State, ok bool) {
 	head := s.siblings[i]
 	before := head.base.extent()
 	e := s.extended(before, dot)
-	if e.tends = before.tends; len(e.tends) == 0 {
+	if e.tends, e.adds = before.tends, before.adds; len(e.tends) == 0 {
 		e.tends = frontier.Of(only(head.Dot))
 	}
 	if t == TypeStream {
@@ -43,11 +43,14 @@ func (e *extent) joinChores(other extent) {
 	if len(other.tends) > 0 && other.event == StreamTended {
 		e.event = StreamTended
 	}
-	if len(e.tends) == 0 || len(other.tends) == 0 {
-		e.tends = nil
-	} else {
-		e.tends = e.tends.Union(other.tends)
+	e.tends = unionIfBoth(e.tends, other.tends)
+}
+
+func unionIfBoth(a, b frontier.Frontier) frontier.Frontier {
+	if len(a) == 0 || len(b) == 0 {
+		return nil
 	}
+	return a.Union(b)
 }
 
 // outlives reports whether only a chore has written e since the last of some deleted records.

@@ -113,7 +113,7 @@ func (s *sequencer) closeRows() {
 		return
 	}
 	s.doubt(op)
-	op.Absent, op.RestsOn = s.absent(op, o.state), s.restsOn(op)
+	op.Absent, op.RestsOn, op.OnlyRemoves = s.absent(op, o.state), s.restsOn(op), !o.added
 	*op = op.Timed(s.clock)
 	next, hidden := o.state.WithRows(op, o.event.In(o.kind), empty, record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
 	s.add(op.Key, next, s.unaged(o.state, hidden))

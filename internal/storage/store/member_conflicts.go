@@ -127,6 +127,9 @@ func (i *Inspection) underHead(row []byte, snapshot int) {
 	head := i.store.headOf(key, state)
 	for _, loser := range head.Lost(t, head.Unaged(t, i.State, i.horizon)) {
 		i.found = append(i.found, &outlined{loser: loser})
+		if orphans := &i.store.history.orphans; !i.part.Count && orphans.review > 0 && !head.Within(orphans.merged) {
+			orphans.list(loser.Dot)
+		}
 	}
 	i.State = head.Shown(t, i.State)
 }

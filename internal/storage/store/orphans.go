@@ -81,12 +81,13 @@ func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 // catchHidden is catchOrphans for a row whose head has changed. A third island's DEL may have seen only the loser.
 func (s *Store) catchHidden(key []byte, before, after *record.Head) {
 	t, _, _ := record.SplitRowKey(key)
-	if row := s.states.state(key); row.Forked() && len(after.Lost(t, row)) == 0 {
-		s.history.catchOrphans(&record.Entry{Key: key}, before.Shown(t, row), after.Shown(t, row))
+	if row := s.states.state(key); row.Forked() {
+		s.history.catchOrphans(&record.Entry{Key: key, Hidden: after.Lost(t, row)}, before.Shown(t, row), after.Shown(t, row))
 	}
 }
 
-// catchLost is catchOrphans for the losers of a row that its head hides. They are listed only while their winner is there, and hidden too.
+// catchLost is catchOrphans for the losers of a row that its head hides. Some are listed only while their winner is there, and hidden too.
+// The others have lost with their head, which may be passing by.
 func (s *Store) catchLost(e *record.Entry, before, after record.State) {
 	if !record.IsRow(e.Key) {
 		return
@@ -94,12 +95,28 @@ func (s *Store) catchLost(e *record.Entry, before, after record.State) {
 	t, key, _ := record.SplitRowKey(e.Key)
 	h, head := &s.history, s.headOf(key, s.states.state(key))
 	listed := slices.Concat(head.Lost(t, after), e.Hidden, h.inMemory(e.Key))
-	head.Contested = false // those that have lost with their head need no winner
-	for _, loser := range head.Lost(t, head.Unaged(t, before, h.horizon.Horizon)) {
-		if loser.LostWithin(h.orphans.merged) && !slices.ContainsFunc(listed, func(a record.Sibling) bool { return a.Dot == loser.Dot }) {
+	before = head.Unaged(t, before, h.horizon.Horizon)
+	lost, settled := head.Lost(t, before), head.Within(h.orphans.merged)
+	head.Contested = false
+	toRivals := head.Lost(t, before)
+	for _, loser := range slices.Concat(toRivals, lost) {
+		is := func(a record.Sibling) bool { return a.Dot == loser.Dot }
+		keep := h.orphans.listed[loser.Dot] != 0 || loser.LostWithin(h.orphans.merged) && (settled || slices.ContainsFunc(toRivals, is))
+		if keep && !slices.ContainsFunc(listed, is) {
 			h.orphans.catch(e.Key, loser)
+			listed = append(listed, loser)
 		}
 	}
+}
+
+// mayHideLoser reports whether a key is a row that may have lost with its head.
+func (s *Store) mayHideLoser(row []byte) bool {
+	if s.collections.hidden == 0 || !record.IsRow(row) {
+		return false
+	}
+	key := record.Owner(row)
+	m := s.collections.byKey[string(key)]
+	return m != nil && m.hiddenCount() > 0 && (m.head.MayHaveLosers() || s.history.mayList(key))
 }
 
 func (t *orphans) catch(key []byte, loser record.Sibling) {

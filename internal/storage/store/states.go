@@ -236,9 +236,9 @@ func (t *states) prefetchCells(cells []cell, places []place) {
 	runtime.KeepAlive(touched)
 }
 
-// join merges s into the state of key, whose hashes are given. It tells forked of a change to a forked state,
+// join merges s into the state of key, whose hashes are given. It tells forked of a change to a state that is forked or mayHaveLost,
 // and returns the writes that have lost to a freed delete.
-func (t *states) join(hash uint64, digest record.Digest, key []byte, s record.State, under *floors, now generation, forked func(before, after record.State)) (outlived []record.Sibling) {
+func (t *states) join(hash uint64, digest record.Digest, key []byte, s record.State, under *floors, now generation, mayHaveLost bool, forked func(before, after record.State)) (outlived []record.Sibling) {
 	if s.IsZero() {
 		return nil
 	}
@@ -262,7 +262,7 @@ func (t *states) join(hash uint64, digest record.Digest, key []byte, s record.St
 		t.log.noteLate(t.cell(*slot).row(), old, s)
 		return nil
 	}
-	if s = t.joiner.Join(s, old); old.Forked() {
+	if s = t.joiner.Join(s, old); old.Forked() || mayHaveLost {
 		forked(old, s)
 	}
 

@@ -140,7 +140,7 @@ func (s *Store) joinLocked(group []record.Entry) {
 	s.states.prefetch(hashes[:len(group)], true)
 	for i := range group {
 		e := &group[i]
-		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, func(before, after record.State) {
+		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, s.mayHideLoser(e.Key), func(before, after record.State) {
 			s.history.catchOrphans(e, s.shown(e.Key, before), after)
 			s.catchLost(e, before, after)
 		})

@@ -154,6 +154,11 @@ func (h *Head) Revives(earlier *Head) bool {
 	return len(h.Live.Minus(earlier.Live).Intersect(earlier.seen)) > 0 || h.LeastStamp(h.Type) < earlier.LeastStamp(h.Type)
 }
 
+// DeletesHidden reports whether h names records as deleted whose rows an earlier head hid for another reason.
+func (h *Head) DeletesHidden(earlier *Head) bool {
+	return !earlier.deleted.Covers(h.deleted) && len(h.deleted.Minus(earlier.deleted).Minus(earlier.Live).Intersect(earlier.seen)) > 0
+}
+
 // Cleared reports whether the key is known to have been deleted, or to have expired.
 func (h *Head) Cleared() bool { return len(h.deleted)+len(h.expired) > 0 }
 

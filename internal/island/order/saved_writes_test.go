@@ -89,7 +89,11 @@ func (x *tale) run(words []string) {
 	case "packs": // a file
 		s.doAny([]record.Op{record.CarriedOutOp()})
 	case "tidies":
-		s.doAny(new(store.Tidier).Next(s.store, 100, true))
+		var tidier store.Tidier
+		tidier.Expect(s.Parting != nil)
+		s.doAny(tidier.Next(s.store, 100, true))
+	case "rejoins":
+		s.Parting = nil
 	case "frees":
 		keys, _, _ := s.store.Freeable(0, 100)
 		for _, key := range keys {

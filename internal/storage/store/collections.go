@@ -225,6 +225,9 @@ func (s *Store) followHead(m *members, head record.Head) {
 				}
 			}
 		}
+		if head.DeletesHidden(&old) {
+			s.catchDeleted(m, &old)
+		}
 		if returned || shrunk {
 			for key := range m.suspects.From("") {
 				s.catchHidden([]byte(key), &old, &head)

@@ -80,31 +80,63 @@ func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 
 // catchHidden is catchOrphans for a row whose head has changed. A third island's DEL may have seen only the loser.
 func (s *Store) catchHidden(key []byte, before, after *record.Head) {
-	t, _, _ := record.SplitRowKey(key)
-	if row := s.states.state(key); row.Forked() {
-		s.history.catchOrphans(&record.Entry{Key: key, Hidden: after.Lost(t, row)}, before.Shown(t, row), after.Shown(t, row))
+	t, owner, _ := record.SplitRowKey(key)
+	row, was, is := s.states.state(key), *before, *after
+	if s.history.mayList(owner) {
+		was.Contested, is.Contested = true, true
 	}
+	e := &record.Entry{Key: key, Hidden: is.Lost(t, row)}
+	if row.Forked() {
+		s.history.catchOrphans(e, was.Shown(t, row), is.Shown(t, row))
+	}
+	shown := is.Shown(t, row)
+	s.keepLost(e, was, row, func(loser *record.Sibling) bool { return shown.HasSibling(loser.Dot) })
 }
 
-// catchLost is catchOrphans for the losers of a row that its head hides. Some are listed only while their winner is there, and hidden too.
-// The others have lost with their head, which may be passing by.
+// catchLost is catchOrphans for the losers of a row that its head hides.
 func (s *Store) catchLost(e *record.Entry, before, after record.State) {
 	if !record.IsRow(e.Key) {
 		return
 	}
 	t, key, _ := record.SplitRowKey(e.Key)
-	h, head := &s.history, s.headOf(key, s.states.state(key))
-	listed := slices.Concat(head.Lost(t, after), e.Hidden, h.inMemory(e.Key))
-	before = head.Unaged(t, before, h.horizon.Horizon)
-	lost, settled := head.Lost(t, before), head.Within(h.orphans.merged)
+	head := s.headOf(key, s.states.state(key))
+	lost := head.Lost(t, after)
+	s.keepLost(e, head, before, func(loser *record.Sibling) bool { return hasDot(lost, loser) })
+}
+
+// keepLost makes orphans of the hidden losers that a row has had under a head, unless e archives them or they stay.
+// Some have lost to a rival that is hidden too. The others have lost with their head, which may be passing by.
+func (s *Store) keepLost(e *record.Entry, head record.Head, row record.State, stays func(*record.Sibling) bool) {
+	t, _, _ := record.SplitRowKey(e.Key)
+	h := &s.history
+	row = head.Unaged(t, row, h.horizon.Horizon)
+	lost, settled := head.Lost(t, row), head.Within(h.orphans.merged)
 	head.Contested = false
-	toRivals := head.Lost(t, before)
+	toRivals := head.Lost(t, row)
 	for _, loser := range slices.Concat(toRivals, lost) {
-		is := func(a record.Sibling) bool { return a.Dot == loser.Dot }
-		keep := h.orphans.listed[loser.Dot] != 0 || loser.LostWithin(h.orphans.merged) && (settled || slices.ContainsFunc(toRivals, is))
-		if keep && !slices.ContainsFunc(listed, is) {
+		keep := h.orphans.listed[loser.Dot] != 0 || loser.LostWithin(h.orphans.merged) && (settled || hasDot(toRivals, &loser))
+		if keep && !stays(&loser) && !hasDot(slices.Concat(e.Hidden, h.inMemory(e.Key)), &loser) {
 			h.orphans.catch(e.Key, loser)
-			listed = append(listed, loser)
+		}
+	}
+}
+
+func hasDot(some []record.Sibling, of *record.Sibling) bool {
+	return slices.ContainsFunc(some, func(a record.Sibling) bool { return a.Dot == of.Dot })
+}
+
+// catchDeleted is catchHidden for all the rows that may be conflicts, once a DEL that had seen hidden ones has come.
+func (s *Store) catchDeleted(m *members, before *record.Head) {
+	key := []byte(m.key)
+	if !before.MayHaveLosers() && !s.history.mayList(key) {
+		for row := range m.suspects.From("") {
+			s.catchHidden([]byte(row), before, &m.head)
+		}
+		return
+	}
+	for t := record.TypeHash; t < record.Types; t++ {
+		for name := range m.hidden[t].From("") {
+			s.catchHidden(record.AppendRowKey(nil, t, key, name), before, &m.head)
 		}
 	}
 }

@@ -25,6 +25,7 @@ type attempt struct{ _ byte }
 type Tidier struct {
 	attempt  *attempt
 	failed   bool
+	patient  bool
 	untidied uint64 // the store's, when the round began
 	under    *record.Floor
 
@@ -51,7 +52,7 @@ func (w *Tidier) Next(s *Store, most int, mayBegin bool) (ops []record.Op) {
 		if !mayBegin || w.attempt != nil && w.untidied == c.untidied && w.under == floor {
 			return nil
 		}
-		*w = Tidier{attempt: cmp.Or(w.attempt, new(attempt)), untidied: c.untidied, under: floor, stream: w.stream}
+		*w = Tidier{attempt: cmp.Or(w.attempt, new(attempt)), untidied: c.untidied, under: floor, stream: w.stream, patient: w.patient}
 	}
 	turn := tidyTurn{store: s, left: most}
 	w.inRound = false
@@ -61,6 +62,12 @@ func (w *Tidier) Next(s *Store, most int, mayBegin bool) (ops []record.Op) {
 		return !w.inRound
 	})
 	return turn.ops
+}
+
+// Expect says whether another island may yet bring writes. One may replace a head that has lost, and win with its rows.
+// So those are not ended meanwhile, or the order of the meetings would decide. They are listed as conflicts all the same.
+func (w *Tidier) Expect(more bool) {
+	w.failed, w.patient = w.failed || w.patient && !more, more
 }
 
 // InRound reports whether Next has stopped short of the end.
@@ -104,7 +111,7 @@ func (w *Tidier) visit(m *members, turn *tidyTurn) bool {
 		}
 	}
 	head := m.head
-	head.Contested = head.Contested || s.history.mayList(key)
+	head.Contested = !w.patient && (head.Contested || s.history.mayList(key))
 	for ; w.kind < record.Types; w.kind, w.name = w.kind+1, "" {
 		for name := range m.hidden[w.kind].From(w.name) {
 			if w.name = name; turn.left <= 0 {

@@ -154,9 +154,12 @@ func (h *Head) Revives(earlier *Head) bool {
 	return len(h.Live.Minus(earlier.Live).Intersect(earlier.seen)) > 0 || h.LeastStamp(h.Type) < earlier.LeastStamp(h.Type)
 }
 
-// DeletesHidden reports whether h names records as deleted whose rows an earlier head hid for another reason.
-func (h *Head) DeletesHidden(earlier *Head) bool {
-	return !earlier.deleted.Covers(h.deleted) && len(h.deleted.Minus(earlier.deleted).Minus(earlier.Live).Intersect(earlier.seen)) > 0
+// MayUnlist reports whether a row that an earlier head hid may be a conflict under that, and none under h.
+func (h *Head) MayUnlist(earlier *Head) bool {
+	gainsHidden := func(is, was frontier.Frontier) bool {
+		return !was.Covers(is) && len(is.Minus(was).Minus(earlier.Live).Intersect(earlier.seen)) > 0
+	}
+	return gainsHidden(h.deleted, earlier.deleted) || gainsHidden(h.expired, earlier.expired) || h.deletedAt < earlier.deletedAt || !h.lapsed.Covers(earlier.lapsed)
 }
 
 // Cleared reports whether the key is known to have been deleted, or to have expired.

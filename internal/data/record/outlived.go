@@ -59,7 +59,7 @@ func (s State) without(losers []Sibling) State { return s.WithoutSiblings(among(
 func (s State) Rescue(loser Sibling, dot frontier.Dot) (next State, hidden []Sibling) {
 	hidden = []Sibling{loser}
 	for _, a := range s.siblings {
-		if loser.loss.dot == loser.base.freedDelete() && a.base.compare(&loser.base) == 0 {
+		if loser.loss.cause == outranked && loser.loss.dot == loser.base.freedDelete() && a.base.compare(&loser.base) == 0 {
 			hidden = append(hidden, a.Clone().losing(&base{dot: loser.loss.dot, stamp: loser.loss.stamp}, outranked))
 		}
 	}

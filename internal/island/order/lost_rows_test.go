@@ -77,9 +77,9 @@ func TestArchivingBetweenThePiecesOfAMergeChangesNoConflict(t *testing.T) {
 }
 
 // Site b has replaced the 2 that it got from a. Before a hears of that, it archives what c has lost to the 2.
-func TestOpenAReplacedValueIsListedAfterItsOwnIslandHasArchivedARival(t *testing.T) {
-	if got := play("c HSET f 1; a SET 2; b meets a; b SET 3; a meets c; a tidies; a meets b").losers(0); got != "1 2" {
-		t.Errorf(`the conflicts are %q: if they are "1", this bug is mended, so take it off the known issues`, got)
+func TestAReplacedValueIsNotListedAfterItsOwnIslandHasArchivedARival(t *testing.T) {
+	if got := play("c HSET f 1; a SET 2; b meets a; b SET 3; a meets c; a tidies; a meets b").losers(0); got != "1" {
+		t.Errorf("the conflicts are %q", got)
 	}
 }
 

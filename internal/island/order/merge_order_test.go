@@ -8,8 +8,9 @@ import (
 
 // inEveryOrder gives the different writes that can be shown once three sites have met, each tidying in between.
 func inEveryOrder(t *testing.T, story string) (all []writeSet) {
+	const tidyingBetween = "; X parts; X meets Y; X tidies; X meets Z; X rejoins; X tidies"
 	for _, order := range []string{"abc", "acb", "bac", "bca", "cab", "cba"} {
-		meetings := strings.NewReplacer("X", order[:1], "Y", order[1:2], "Z", order[2:]).Replace("; X meets Y; X tidies; X meets Z; X tidies")
+		meetings := strings.NewReplacer("X", order[:1], "Y", order[1:2], "Z", order[2:]).Replace(tidyingBetween)
 		x, problem := tell(strings.Split(story+meetings, ";"))
 		if problem != "" {
 			t.Errorf("%s, after %s", problem, story+meetings)
@@ -31,15 +32,33 @@ func TestADeleteBeatsItsUncertainWriteThoughAThirdSiteHasMadeTheKeyAnew(t *testi
 	}
 }
 
-// Tidying makes a head's loss final, though the third site's would have undone it.
-func TestOpenTheOrderOfMeetingsDecidesWhichMembersLose(t *testing.T) {
+func TestTheOrderOfMeetingsDecidesNoMembersLoss(t *testing.T) {
+	for story, want := range map[string]writeSet{
+		// A chore would fold the heads that a third one ranks between, or drop one that beats it.
+		"a put hash f; c put stream; b put hash g":                                          4,
+		"a put zset f; c put zset g; b put hash h; c DEL":                                   0,
+		"a put hash g; b put hash f; c meets a; a DEL; c put hash f; b DEL":                 0,
+		"c put zset h; b put set h; a put set g; c meets b; b EXPIRE 3; b waits 9; b reads": 4,
+		// A head loses, and the write that has replaced it wins.
+		"c put stream; b settles; b put stream; a DEL?; c put stream":           2 + 4,
+		"b put stream; a put zset f; b DEL; c meets b; b put zset g":            2 + 4,
+		"a put set h; b put stream; c put set g; c meets a; c put set h":        8 + 4 + 1,
+		"b put set f; a DEL?; b put set h; a meets b; b put set g; a put set g": 2 + 4 + 8,
+	} {
+		if got := inEveryOrder(t, story); !slices.Equal(got, []writeSet{want}) {
+			t.Errorf("%s gives %v, want %d", story, got, want)
+		}
+	}
+}
+
+// Two sites that meet must end a key that is overdue or has no member between them, since apps may read it.
+func TestOpenAKeyThatEndsBetweenTwoMeetingsKeepsOtherMembers(t *testing.T) {
 	for story, want := range map[string][]writeSet{
-		"a put hash f; c put stream; b put hash g":                    {4, 1 + 4},
-		"a put zset f; c put zset g; b put hash h; c DEL":             {0, 1},
-		"c put stream; b settles; b put stream; a DEL?; c put stream": {4, 2 + 4},
+		"b put hash g; c put hash g; a meets c; a DEL; c remove hash g":                                                                               {0, 1},
+		"a put zset f; b put zset f; a meets b; b EXPIRE 15; b meets a; a add zset g; c meets b; b add zset g; a waits 20; a reads; b reads; c reads": {0, 14},
 	} {
 		if got := inEveryOrder(t, story); !slices.Equal(got, want) {
-			t.Errorf("%s gives %v: if that is one result, this bug is mended, so take it off the known issues", story, got)
+			t.Errorf("%s gives %v: if that is one result, %s", story, got, ifMended)
 		}
 	}
 }

@@ -19,29 +19,9 @@ func afterTale(t *testing.T, steps string) (*teller, writeSet) {
 	return x.sites["a"], shown
 }
 
-func TestOpenAStringsDelBeatsALaterAddToAnEarlierSet(t *testing.T) {
-	if a, shown := afterTale(t, "a put set f; b put string; b DEL; a put set g; a meets b"); shown != 0 || a.listed != 1+4 {
-		t.Errorf("it shows %d and lists %d: if those are 4 and 1, %s", shown, a.listed, ifMended)
-	}
-}
-
-func TestOpenARemovalTakesTheDeadlineOffASetThatWasMadeAnew(t *testing.T) {
-	a, shown := afterTale(t, "a put zset f; a put zset g; b meets a; b remove zset f; a DEL; a put zset h; a EXPIRE 999; a meets b")
-	if deadline := a.store.State(mergedKey).Deadline(); shown != 4 || deadline != 0 {
-		t.Errorf("it shows %d until %d: if that is 4 with a deadline, %s", shown, deadline, ifMended)
-	}
-}
-
 func TestOpenAnExpiredMemberBecomesAConflictAtTheNextExpiry(t *testing.T) {
 	if a, _ := afterTale(t, "a put zset f; b put zset f; "+expiresAtA+"a meets b; a tidies; a EXPIRE 1; a reads"); a.listed != 1 {
 		t.Errorf("it lists %d: if that is 0, %s", a.listed, ifMended)
-	}
-}
-
-func TestOpenALostMemberIsUnlistedIfItsOverwriteMergesBeforeItIsArchived(t *testing.T) {
-	x, problem := tell(strings.Split("a put hash f; c meets a; c put hash f; b put string; a meets b; a meets c", ";"))
-	if listed := x.sites["a"].listed; listed != 2 || problem != "" {
-		t.Errorf("it lists %d: if that is 3, %s; %s", listed, ifMended, problem)
 	}
 }
 

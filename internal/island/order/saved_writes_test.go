@@ -285,9 +285,11 @@ func TestEverySavedWriteIsAccountedFor(t *testing.T) {
 		t.Run(fmt.Sprint(part), func(t *testing.T) {
 			t.Parallel()
 			for seed, found := part, 0; seed < *histories/2 && found < 10; seed += parts {
-				if steps, problem := shortest(randomTale(seed)); problem != "" {
-					t.Errorf("%s, after %s", problem, strings.Join(steps, "; "))
-					found++
+				for _, start := range [][]string{nil, {"a parts", "b parts", "c parts"}} {
+					if steps, problem := shortest(append(start, randomTale(seed)...)); problem != "" {
+						t.Errorf("%s, after %s", problem, strings.Join(steps, "; "))
+						found++
+					}
 				}
 			}
 		})

@@ -50,13 +50,9 @@ func afterDismissal(t *testing.T, winner string) map[string]string {
 }
 
 func TestADismissedScoreDoesNotBecomeTheValue(t *testing.T) {
-	if members := afterDismissal(t, "a"); len(members) > 0 {
-		t.Errorf("the members are %v", members)
-	}
-}
-
-func TestOpenAScoreThatTheWinnersOwnHostHasDismissedBecomesTheValue(t *testing.T) {
-	if members := afterDismissal(t, "b"); members["a"] != "1" {
-		t.Errorf("the members are %v: if there are none, this bug is mended, so take it off the known issues", members)
+	for _, winner := range []string{"a", "b"} {
+		if members := afterDismissal(t, winner); len(members) > 0 {
+			t.Errorf("if %s has won, the members are %v", winner, members)
+		}
 	}
 }

@@ -225,8 +225,8 @@ func (s *Store) followHead(m *members, head record.Head) {
 				}
 			}
 		}
-		if head.DeletesHidden(&old) {
-			s.catchDeleted(m, &old)
+		if head.MayUnlist(&old) {
+			s.catchUnlisted(m, &old)
 		}
 		if returned || shrunk {
 			for key := range m.suspects.From("") {

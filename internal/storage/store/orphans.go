@@ -125,8 +125,8 @@ func hasDot(some []record.Sibling, of *record.Sibling) bool {
 	return slices.ContainsFunc(some, func(a record.Sibling) bool { return a.Dot == of.Dot })
 }
 
-// catchDeleted is catchHidden for all the rows that may be conflicts, once a DEL that had seen hidden ones has come.
-func (s *Store) catchDeleted(m *members, before *record.Head) {
+// catchUnlisted is catchHidden for all the rows that may be conflicts.
+func (s *Store) catchUnlisted(m *members, before *record.Head) {
 	key := []byte(m.key)
 	if !before.MayHaveLosers() && !s.history.mayList(key) {
 		for row := range m.suspects.From("") {

@@ -111,8 +111,9 @@ func (w *Tidier) visit(m *members, turn *tidyTurn) bool {
 		}
 	}
 	head := m.head
-	head.Contested = !w.patient && (head.Contested || s.history.mayList(key))
+	contested := head.Contested || s.history.mayList(key)
 	for ; w.kind < record.Types; w.kind, w.name = w.kind+1, "" {
+		head.Contested = contested && (!w.patient || w.kind == record.TypeShelf) // a shelf is listed only once it is archived
 		for name := range m.hidden[w.kind].From(w.name) {
 			if w.name = name; turn.left <= 0 {
 				return false

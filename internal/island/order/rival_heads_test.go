@@ -1,0 +1,64 @@
+package order
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAStringsDelBeatsOnlyEarlierAdds(t *testing.T) {
+	const start = "a put T f; b put string; b DEL; "
+	for _, c := range []struct {
+		types, steps  string
+		shown, listed writeSet
+	}{
+		{"set zset", start + "a put T g; a meets b", 4, 1},
+		{"set zset", start + "a put T g; a meets b; a put T h; b add string; a meets b", 4 + 8, 1 + 16},
+		{"set zset", start + "a put T g; b add string; a meets b", 8, 1 + 4},
+		{"set zset stream", start + "a meets b", 0, 1},
+		{"stream", start + "a put T g; a meets b", 1 + 4, 0},
+		{"hash", start + "a put T g; a meets b", 0, 1 + 4},
+	} {
+		for kind := range strings.FieldsSeq(c.types) {
+			for _, end := range []string{"", "; a tidies; a settles; a tidies"} {
+				steps := strings.ReplaceAll(c.steps, " T", " "+kind) + end
+				if a, shown := afterTale(t, steps); shown != c.shown || a.listed != c.listed {
+					t.Errorf("%s: it shows %d and lists %d, want %d and %d", steps, shown, a.listed, c.shown, c.listed)
+				}
+			}
+		}
+	}
+}
+
+func TestAHeadWithNoMemberLeftGivesNoDeadline(t *testing.T) {
+	for steps, timed := range map[string]bool{
+		"b remove zset f": true, "b remove zset f; b remove zset g": true, "b EXPIRE 5000; b PERSIST": true,
+		"b put zset i; b remove zset f": false, "c meets b; c put zset i; b meets c; b remove zset f": false,
+	} {
+		a, _ := afterTale(t, "a put zset f; a put zset g; a put zset j; b meets a; "+steps+"; a DEL; a put zset h; a EXPIRE 999; a meets b")
+		if deadline := a.store.State(mergedKey).Deadline(); (deadline != 0) != timed {
+			t.Errorf("after %s the deadline is %d", steps, deadline)
+		}
+	}
+}
+
+// In each, a third site's write has seen a loser that site a lists, and has yet to archive.
+func TestAMemberThatHasLostStaysListed(t *testing.T) {
+	for steps, listed := range map[string]writeSet{
+		"a put hash f; c meets a; c put hash f; b put string; a meets b; a meets c":                          1 + 2,
+		"a put hash f; c meets a; c DEL; b put string; a meets b; a meets c":                                 1,
+		"c put hash f; a put hash f; b meets c; b meets a; c put hash f; b DEL; a meets c; a meets b":        2 + 4,
+		"a put hash g; c put hash g; a meets c; c DEL; " + expiresAtA + "a meets c":                          1,
+		"b put set; a put set; b DEL?; a EXPIRE 15; a meets b; c put stream; a waits 20; a reads; a meets c": 2,
+	} {
+		if a, _ := afterTale(t, steps); a.listed != listed {
+			t.Errorf("%s lists %d, want %d", steps, a.listed, listed)
+		}
+	}
+}
+
+// Archiving the loser 1 must not take the increment on it for the write of a forgotten node.
+func TestACountOnAListedMemberStaysItsValue(t *testing.T) {
+	if _, shown := afterTale(t, "a settles; b put zset f; a put zset f; a meets b; b add zset f; a DEL; a meets b"); shown != 1+4 {
+		t.Errorf("it shows %d", shown)
+	}
+}

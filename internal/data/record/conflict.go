@@ -77,8 +77,10 @@ func (s State) losers(archived []Sibling) []Sibling {
 		if a.loss.cause == lapsed { // it stays if another island brings the value back, or it would return with the next write
 			return !s.hasSeen(a.loss.dot)
 		}
-		// In the middle of a merge, history may arrive before the write that beat it.
-		return a.dismisses() || a.base.compare(&winner.base) >= 0 && !winner.cameBackWithout(&a)
+		// In the middle of a merge, history may arrive before the write that beat it. Once that has come, a DEL of its collection may hide it.
+		order := a.base.compare(&winner.base)
+		hiddenSince := s.hasSeen(a.loss.dot) && (order > 0 || winner.lacksCountsOf(&a))
+		return a.dismisses() || order >= 0 && !hiddenSince && !winner.cameBackWithout(&a)
 	})
 	return slices.DeleteFunc(groupWithStandIns(all), func(g Sibling) bool { return g.dismissed(dismissals[g.base.id()]) })
 }

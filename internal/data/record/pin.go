@@ -140,7 +140,11 @@ func (s *Sibling) pinEdit(floor int64, before *Sibling) {
 
 // cameBackWithout reports whether a pin has made the base of s win again, after a had lost with increments that s lacks.
 func (s *Sibling) cameBackWithout(a *Sibling) bool {
-	return s.base.rank() > s.base.stamp && a.base.compare(&s.base) == 0 && !slices.Equal(mergeTallies(s.tallies, a.tallies), s.tallies)
+	return s.base.rank() > s.base.stamp && a.base.compare(&s.base) == 0 && s.lacksCountsOf(a)
+}
+
+func (s *Sibling) lacksCountsOf(a *Sibling) bool {
+	return !slices.Equal(mergeTallies(s.tallies, a.tallies), s.tallies)
 }
 
 // pinCount follows the increment s of a row, which has replaced before.

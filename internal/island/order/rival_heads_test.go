@@ -41,10 +41,11 @@ func TestAHeadWithNoMemberLeftGivesNoDeadline(t *testing.T) {
 	}
 }
 
-// In each, a third site's write has seen a loser that site a lists, and has yet to archive.
+// In each, site a lists a loser, and then gets a third site's write of its key.
 func TestAMemberThatHasLostStaysListed(t *testing.T) {
 	for steps, listed := range map[string]writeSet{
 		"a put hash f; c meets a; c put hash f; b put string; a meets b; a meets c":                          1 + 2,
+		"c put hash g; a add hash g; c meets a; c add hash g; a meets c; a DEL; b add hash g; a meets b":     2,
 		"a put hash f; c meets a; c DEL; b put string; a meets b; a meets c":                                 1,
 		"c put hash f; a put hash f; b meets c; b meets a; c put hash f; b DEL; a meets c; a meets b":        2 + 4,
 		"a put hash g; c put hash g; a meets c; c DEL; " + expiresAtA + "a meets c":                          1,

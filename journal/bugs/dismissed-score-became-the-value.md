@@ -6,8 +6,8 @@
 
 **Cause.** A dismissal left the loser in its row, and reads do not consult the history.
 
-**Fix.** A dismissal also takes the loser out of the row. **That is only part of a fix.** It cannot do so if the host's own log wrote the winner, since a row has one write for each log. A copy of the winner would become a conflict of any other island's write, which takes only two islands.
+**Fix.** A dismissal also takes the loser out of the row. At first it could not if the host's own log wrote the winner, since a row had one write for each log, and a copy of the winner would become a conflict of any other island's write. From feature level 2 it [leaves the winner in place](../decisions/chores-leave-siblings.md).
 
-**Test.** `TestADismissedScoreDoesNotBecomeTheValue`, and the case `types/dismissed-score-becomes-the-value`. `TestOpenAScoreThatTheWinnersOwnHostHasDismissedBecomesTheValue` shows the rest.
+**Test.** `TestADismissedScoreDoesNotBecomeTheValue`, and the case `types/dismissed-score-becomes-the-value`.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# An uncertain write outlived its session's `DEL` beside a third site's hash (partly open)
+# An uncertain write outlived its session's `DEL` beside a third site's hash
 
 **Found by** random histories of three sites, each merged in all six orders.
 
@@ -12,6 +12,4 @@
 
 **Cost.** It needs feature level 2. A head that was deleted after a doubt is 3 bytes larger.
 
-**Left.** With every due end logged before the meetings, 24 of 1,500 histories still differ by their order, against 26 before this fix. Each has a `DEL` or two types. `TestOpenTheOrderOfMeetingsDecidesWhichMembersLose` has three.
-
-In those, a head loses when two sites meet, and would win again with the third's. Tidying in between makes the loss final. Hosts would have to put off all tidying until every known node has been heard, and an app's write in between would still decide it. That was not built.
+Other histories still differed by their order. See [why chores now leave siblings](../decisions/chores-leave-siblings.md).

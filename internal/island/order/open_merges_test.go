@@ -41,3 +41,10 @@ func TestOpenAReaderGetsARenewedStreamsEntriesAgain(t *testing.T) {
 		t.Errorf("the reader got %v: if each came once, %s", f.got, ifMended)
 	}
 }
+
+func TestOpenARemovalTakesTheDeadlineOffASetThatWasEmptiedAndMadeAnew(t *testing.T) {
+	a, shown := afterTale(t, "a put zset f; a put zset g; b meets a; b remove zset f; a remove zset f; a remove zset g; a put zset h; a EXPIRE 999; a meets b")
+	if deadline := a.store.State(mergedKey).Deadline(); shown != 4 || deadline != 0 {
+		t.Errorf("it shows %d until %d: if that is 4 with a deadline, %s", shown, deadline, ifMended)
+	}
+}

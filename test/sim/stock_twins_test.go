@@ -259,6 +259,28 @@ func TestACopyOfAStoppedFolderLeavesNoDoubtUnlessTheOriginalHasRunSince(t *testi
 	})
 }
 
+func TestWritingOffAStandbysFolderThatACopyHasReplacedOpensItsShares(t *testing.T) {
+	withStock(t, func(b bench) {
+		holder, standby := b.Machine("b-0"), b.Machine("a-1")
+		b.showBirths(standby)
+		b.stop(standby)
+		standby.oldDisk = standby.Disk.Clone()
+		b.Start(standby, scenario.DiskKept)
+		b.Run(15 * time.Second)
+		b.expectTake("a-0", 6, record.Applied)
+		b.stop(standby)
+		b.Start(standby, scenario.DiskOld)
+		b.Run(6 * time.Second)
+		b.stop(holder)
+		b.Start(holder, scenario.DiskKept)
+		b.Run(6 * time.Second)
+		b.expectTake("b-1", 1, record.NoShare)
+		b.mustForget("a-0", true, standby.ID)
+		b.Run(2 * time.Second)
+		b.expectTake("b-1", 4, record.Applied)
+	})
+}
+
 func TestAStockIsWholeAfterEveryNodeIsStoppedAndMoved(t *testing.T) {
 	withStock(t, func(b bench) {
 		b.showBirths(b.machines...)

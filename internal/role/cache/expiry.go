@@ -12,10 +12,19 @@ import (
 
 const unended = "a key is past its deadline, and no host has said whether it was renewed"
 
+// dueBy is the time by which a read judges deadlines. Once the host has looked, the way from there no longer counts.
+// A key that is kept alive for less than that could otherwise never be read.
+func (f *Front) dueBy(now time.Duration, j *job) int64 {
+	if j.hostAsked || f.Way == nil {
+		return f.Clock(now).Now
+	}
+	return f.Clock(now).Now + f.Way()
+}
+
 // overdueKeys is those of a read of keys. A snapshot's are old on purpose.
 func (f *Front) overdueKeys(now time.Duration, j *job) [][]byte {
 	if own := f.Replica.Store(); own.Timed() > 0 && j.part.Snapshot == 0 && !j.part.Take {
-		return own.Overdue(j.keys, f.Clock(now).Now)
+		return own.Overdue(j.keys, f.dueBy(now, j))
 	}
 	return nil
 }
@@ -29,6 +38,7 @@ func (f *Front) endFirst(now time.Duration, j *job, keys [][]byte) bool {
 		if o.Fate != order.Saved && f.now >= j.deadline-replyMargin {
 			f.end(f.now, j, refusal(unended))
 		} else {
+			j.hostAsked = j.hostAsked || o.Fate == order.Saved
 			f.parked = append(f.parked, j)
 		}
 	}})

@@ -47,6 +47,7 @@ type Config struct {
 	Level     func() *level.State
 	MeshTime  func(now time.Duration) int64
 	Clock     func(now time.Duration) record.Clock             // for deadlines
+	Way       func() int64                                     // by about how many milliseconds that trails the host's
 	Answer    func(ticket, seq uint64) ([]record.Result, bool) // from the feed
 	Recent    iter.Seq[record.Batch]                           // likewise
 	Paused    func(peer string) bool                           // likewise

@@ -38,6 +38,7 @@ type job struct {
 	conflicts bool
 	putOff    bool // by a Step that had done its share of reading
 	follow    bool // on a link: it is no job, but the word of askToFollow
+	hostAsked bool // to end its overdue keys
 	sameMatch bool // on a link: its patterns are those of the last query for changes
 	part      store.Part
 	errand    *errand // on this node's own copy

@@ -57,7 +57,7 @@ func (f *Front) listLocally(now time.Duration, j *job, held frontier.Frontier) b
 	page := search.Page
 	f.budget.charge(j, page.Work)
 	until := min(j.arrived+j.wait, j.deadline-replyMargin)
-	overdue := page.Overdue(q.Listing, f.Clock(now).Now)
+	overdue := page.Overdue(q.Listing, f.dueBy(now, j))
 	switch quiet := len(page.Entries) == 0 && !page.More && page.At.Log == q.At.Log && q.At.Rows == 0; {
 	case len(overdue) > 0:
 		return f.endFirst(now, j, overdue)

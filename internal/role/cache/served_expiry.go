@@ -17,7 +17,7 @@ func (f *Front) endServedFirst(now time.Duration, j *job, res *result) bool {
 	}
 	var overdue [][]byte
 	check := func(key []byte, s record.State) {
-		if deadline := s.Deadline(); deadline != 0 && record.Due(deadline, f.Clock(now).Now) && !s.Within(f.Held()) {
+		if deadline := s.Deadline(); deadline != 0 && record.Due(deadline, f.dueBy(now, j)) && !s.Within(f.Held()) {
 			overdue = append(overdue, bytes.Clone(key))
 		}
 	}
@@ -39,6 +39,7 @@ func (f *Front) endServedFirst(now time.Duration, j *job, res *result) bool {
 
 // endServed sends a write, which carries what was shown of its keys.
 func (f *Front) endServed(now time.Duration, read *job, keys [][]byte) {
+	read.hostAsked = true
 	j := f.newJob()
 	j.setOps(record.EndOps(keys))
 	j.from, j.arrived, j.deadline = order.Session{Writer: record.WriterOf(f.ID)}, now, read.deadline

@@ -89,7 +89,8 @@ func (m *memory) join(token string, shown bool) error {
 // A loss is the writes that a connection has left unanswered.
 type loss struct {
 	ifLost                     string
-	keys, retimed, overwritten [][]byte      // the first are sorted
+	keys, retimed, overwritten [][]byte // the first are sorted
+	created                    [][]byte
 	anyKey                     bool          // one of them is of an unknown kind, and may write keys that it does not name
 	settled                    chan struct{} // see linger
 }
@@ -98,8 +99,9 @@ func lossOf(ifLost string, calls []*call) *loss {
 	l := &loss{ifLost: ifLost}
 	for _, k := range calls {
 		if k.kind != read {
-			keys, retimed, overwritten := written.Keys(wordsOf(k.command))
-			l.retimed = append(l.retimed, retimed...)
+			words := wordsOf(k.command)
+			keys, retimed, overwritten := written.Keys(words)
+			l.retimed, l.created = append(l.retimed, retimed...), append(l.created, written.Creates(words)...)
 			l.keys, l.overwritten, l.anyKey = append(l.keys, keys...), append(l.overwritten, overwritten...), l.anyKey || k.kind != write
 		}
 	}
@@ -126,7 +128,7 @@ func (l *loss) after(seen session.Token) session.Token {
 	} else if len(l.keys) > 0 {
 		seen = seen.Lost(bound, l.keys...)
 	}
-	return seen.Retimed(l.retimed...).Overwrote(l.overwritten...).Changed(l.keys...)
+	return seen.Retimed(l.retimed...).Overwrote(l.overwritten...).Created(l.created...).Changed(l.keys...)
 }
 
 func (m *memory) lose(l *loss) {

@@ -50,6 +50,21 @@ func Keys(command [][]byte) (keys, retimed, overwritten [][]byte) {
 	return keys, nil, keys
 }
 
+// Creates gives at least the keys in which a write may leave a collection, or a new value with a deadline.
+func Creates(command [][]byte) [][]byte {
+	if len(command) < 2 {
+		return nil
+	}
+	name := string(bytes.ToLower(command[0]))
+	if name == "atoll.once" {
+		return Creates(command[2:])
+	} else if name == "del" || name == "set" && len(command) == 3 || slices.Contains(inPairs, name) {
+		return nil
+	}
+	_, _, overwritten := Keys(command)
+	return overwritten
+}
+
 // renews reports whether a command, with these words after its key, only gives a deadline that cannot have passed.
 func renews(name string, args [][]byte) bool {
 	if name == "getex" && len(args) > 0 {

@@ -139,7 +139,7 @@ func (s *Sibling) gatherShares(siblings []Sibling) {
 	slices.SortFunc(all, func(a, b share) int { return cmp.Or(compareShares(a, b), cmp.Compare(b.count, a.count)) })
 	s.shares = slices.CompactFunc(all, func(a, b share) bool { return compareShares(a, b) == 0 })
 	if !s.base.isText() || !slices.ContainsFunc(s.shares, func(sh share) bool {
-		return sh.Floor > s.base.rank() && (s.owes(sh) || sh.Author == 0 && sh.Node == s.Writer)
+		return sh.Floor > s.base.overwrites() && (s.owes(sh) || sh.Author == 0 && sh.Node == s.Writer)
 	}) {
 		return
 	}

@@ -37,7 +37,7 @@ func (c *Counting) Add(op *Op, after State, seq uint64) {
 	w := after.winner()
 	count := Count{Key: op.Key, amount: op.amount(), base: w.base.digest(), floor: w.floorFor(0)}
 	name := op.tallyName(w.Dot.Origin, w.tallies)
-	if count.nth, c.since = w.tally(name, count.floor).count, max(c.since, w.base.rank()); name != w.Dot.Origin {
+	if count.nth, c.since = w.tally(name, count.floor).count, max(c.since, w.base.overwrites()); name != w.Dot.Origin {
 		count.name = name
 	}
 	i := c.of(op.Key)

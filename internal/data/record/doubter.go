@@ -38,7 +38,7 @@ func (d Doubter) mayHaveSet(s *Sibling) bool {
 // yieldsTo reports whether the pin of s must leave another sibling above it.
 func (s *Sibling) yieldsTo(other *Sibling) bool {
 	return s.base.isRaisedString() && other.base.kind == TypeString && !other.base.isStock() &&
-		s.base.stamp < other.base.stamp && other.base.rank() < s.base.rank() && !s.base.pin.by.mayHaveSet(other)
+		s.base.stamp < other.base.stamp && other.base.overwrites() < s.base.overwrites() && !s.base.pin.by.mayHaveSet(other)
 }
 
 func (a *base) isRaisedString() bool { return a.kind == TypeString && a.rank() > a.stamp }

@@ -133,7 +133,9 @@ func (s *Sibling) retimed(op *Op, w Write) Sibling {
 // ended the same deadline derive the same one, so their new counts add up.
 func (s *Sibling) reborn() *Sibling {
 	next := base{dot: s.base.dot, stamp: s.base.stamp, era: max(s.base.era+1, overText+1, s.life.longest().deadline)}
-	next.raisePin(s.base.pinned().rank, 0)
+	if next.raisePin(s.base.pinned().rank, 0); s.base.pinned().counter != 0 {
+		next.joinPin(pin{counter: s.base.pin.counter, by: s.base.pin.by})
+	}
 	born := &Sibling{base: next, tallies: mergeTallies(s.floored(&next), nil), ties: s.ties, shares: s.shares}
 	born.unpark()
 	return born

@@ -135,7 +135,7 @@ type Op struct {
 	Merging     Merging            // for a row of a stream. It does not travel: the host chooses it
 	Claiming    *Claiming          // like Author, for Incr
 	Floor       int64              // above its session's write in doubt; see floor.go. It does not travel: the host takes it from the Turn
-	ValueFloor  int64              // for Expire: the same, but only for a write that may have replaced the value
+	ValueFloor  int64              // for Expire: the same, but only for a write that may have replaced the value. For Incr, see doubted_count.go
 	Doubter     *Doubter           // whose write that is, or nil if it may be anybody's
 	Absent      frontier.Frontier  // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
 	RestsOn     *frontier.Frontier // ties of the other keys that it may be made from, or nil. Likewise

@@ -47,7 +47,7 @@ func upTo(d frontier.Dot) frontier.Range {
 // It is 0 for a stock, which is never set.
 func (s State) SetAt() int64 {
 	if winner := s.winner(); !winner.base.isStock() {
-		return winner.base.rank()
+		return winner.base.overwrites()
 	}
 	return 0
 }

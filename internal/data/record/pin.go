@@ -16,6 +16,8 @@ import (
 type pin struct {
 	rank  int64 // the base beats those that are stamped below this
 	timed int64 // its deadline holds for the siblings that are stamped below this
+	// A string ranks here too, but beats only what its increments cannot count on; see doubted_count.go.
+	counter int64
 
 	anyType int64   // and a head's for those of other types below this
 	by      Doubter // of that, or of a string's rank
@@ -31,7 +33,7 @@ var noPin pin
 func (a *base) pinned() *pin { return cmp.Or(a.pin, &noPin) }
 
 // rank is the stamp by which a wins or loses.
-func (a *base) rank() int64 { return max(a.stamp, a.pinned().rank) }
+func (a *base) rank() int64 { return max(a.overwrites(), a.pinned().counter) }
 
 // raisePin leaves an unpinned base so, if both are 0.
 func (a *base) raisePin(rank, timed int64) { a.joinPin(pin{rank: rank, timed: timed}) }
@@ -44,14 +46,14 @@ func (a *base) joinPin(other pin) {
 	} else if a.needsDoubter(&other) {
 		p.by = other.by
 	}
-	p.anyType = max(p.anyType, other.anyType)
+	p.anyType, p.counter = max(p.anyType, other.anyType), max(p.counter, other.counter)
 	if p.rank, p.timed, p.retyped = max(p.rank, other.rank), max(p.timed, other.timed), max(p.retyped, other.retyped); p != *a.pinned() {
 		a.pin = new(p)
 	}
 }
 
 func (a *base) needsDoubter(p *pin) bool {
-	return p.anyType != 0 || a.kind == TypeString && p.rank != 0
+	return p.anyType != 0 || p.counter != 0 || a.kind == TypeString && p.rank != 0
 }
 
 // pinFloor is Floor, if op may pin.
@@ -93,7 +95,9 @@ func sharePins(siblings []Sibling) {
 		}
 		for j := 0; s.base.pin != nil && j < len(siblings); j++ {
 			if other := &siblings[j]; s.yieldsTo(other) {
-				other.base.joinPin(pin{rank: s.base.pin.rank, by: s.base.pin.by})
+				other.base.joinPin(pin{rank: s.base.pin.rank, counter: s.base.pin.counter, by: s.base.pin.by})
+			} else if s.countYieldsTo(other, siblings) {
+				other.base.joinPin(pin{counter: s.base.pin.counter, by: s.base.pin.by})
 			} else if s.beatsString(other) {
 				s.base.joinPin(pin{retyped: s.base.pin.rank})
 			} else if s.mayHaveBecome(other) {
@@ -175,13 +179,17 @@ func (h *Head) recounted(row State) State {
 	return row
 }
 
-const pinHasMore = -1 // is no rank
+const pinHasMore, pinHasCounter = -1, -2 // these are no ranks
 
 // The encoding is
 //
-//	pin = unless they are all 0: pinHasMore, session, nodes, retyped, anyType
+//	pin = unless it is 0: pinHasCounter, counter
+//	      unless they are all 0: pinHasMore, session, nodes, retyped, anyType
 //	      rank, timed, counted, and unless that is 0: before, first
 func (c *Coder) appendPin(b []byte, p *pin) []byte {
+	if p.counter != 0 {
+		b = wire.AppendInt(wire.AppendInt(b, pinHasCounter), p.counter)
+	}
 	if p.by != (Doubter{}) || p.retyped != 0 || p.anyType != 0 {
 		b = wire.AppendInt(b, pinHasMore)
 		b = wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendUint(b, p.by.session), p.by.nodes), p.retyped), p.anyType)
@@ -194,8 +202,11 @@ func (c *Coder) appendPin(b []byte, p *pin) []byte {
 
 func (c *Coder) readPin(r *wire.Reader) *pin {
 	p := &pin{rank: r.Int()}
+	if p.rank == pinHasCounter {
+		p.counter, p.rank = r.Int(), r.Int()
+	}
 	if p.rank == pinHasMore {
-		*p = pin{by: Doubter{r.Uint(), r.Uint()}, retyped: r.Int(), anyType: r.Int(), rank: r.Int()}
+		*p = pin{counter: p.counter, by: Doubter{r.Uint(), r.Uint()}, retyped: r.Int(), anyType: r.Int(), rank: r.Int()}
 	}
 	if p.timed, p.counted = r.Int(), r.Int(); p.counted != 0 {
 		p.before, p.first = c.ReadDot(r), c.ReadDot(r)
@@ -204,5 +215,5 @@ func (c *Coder) readPin(r *wire.Reader) *pin {
 }
 
 func (d Digest) withPin(p *pin) Digest {
-	return d.With(uint64(p.rank)).With(uint64(p.timed)).With(uint64(p.counted)).With(p.before.Seq).With(p.first.Seq)
+	return d.With(uint64(p.rank + p.counter<<1)).With(uint64(p.timed)).With(uint64(p.counted)).With(p.before.Seq).With(p.first.Seq)
 }

@@ -84,11 +84,15 @@ func CompareDots(a, b frontier.Dot) int {
 
 // compare is the merge rule: the greater base wins.
 func (a *base) compare(b *base) int {
-	unpinned := cmp.Or(cmp.Compare(a.stamp, b.stamp), a.id().compare(b.id()))
+	unpinned := a.compareUnpinned(b)
 	if a.pin == nil && b.pin == nil || unpinned == 0 {
 		return unpinned
 	}
 	return cmp.Or(cmp.Compare(a.rank(), b.rank()), a.tieBreak().compare(b.tieBreak()), unpinned)
+}
+
+func (a *base) compareUnpinned(b *base) int {
+	return cmp.Or(cmp.Compare(a.stamp, b.stamp), a.id().compare(b.id()))
 }
 
 // A baseID tells the bases of one key apart.

@@ -12,7 +12,7 @@ func (s State) simpleTop() (top *Sibling) {
 	}
 	for i := range s.siblings {
 		one := &s.siblings[i]
-		if one.base.kind != TypeString || one.life != nil || one.score != 0 || len(one.shares) > 0 || one.base.era != 0 || one.base.isStock() ||
+		if one.base.kind != TypeString || one.life != nil || one.base.pin != nil || one.score != 0 || len(one.shares) > 0 || one.base.era != 0 || one.base.isStock() ||
 			one.base.dot.Origin == blankOrigin || slices.ContainsFunc(one.tallies, func(t tally) bool { return t.floor != 0 }) {
 			return nil
 		}

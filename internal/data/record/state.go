@@ -270,6 +270,8 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 		winner = op.baseFor(winner)
 		if in.siblings[0] = winner.incremented(op, w, in.tallies[:0]); op.pinFloor() != 0 && IsRow(op.Key) {
 			in.siblings[0].pinCount(op.Floor, winner)
+		} else if op.ValueFloor != 0 {
+			in.siblings[0].pinCounter(op)
 		}
 	case op.Kind == Expire && op.Timing.Rule() != passed:
 		in.siblings[0] = winner.retimed(op, w)

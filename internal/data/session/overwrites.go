@@ -33,8 +33,13 @@ func (t Token) Overwrote(keys ...[]byte) Token {
 	return t
 }
 
-// Created raises only ValueFloor.
-func (t Token) Created(key []byte) Token { return t.overwrote(valueOf(key), key) }
+// Created raises only ValueFloor, and OfValue. It is for writes that may have made a collection, or a value that expires.
+func (t Token) Created(keys ...[]byte) Token {
+	for _, key := range keys {
+		t = t.overwrote(valueOf(key), key)
+	}
+	return t
+}
 
 // Retimed is Overwrote for writes that only change a deadline, and so leave ValueFloor as it is.
 func (t Token) Retimed(keys ...[]byte) Token {
@@ -64,6 +69,9 @@ func (o Overwrites) WithValue(key []byte, floor int64) Overwrites {
 
 // OfValue is 0 for a key with no such floor.
 func (o Overwrites) OfValue(key []byte) int64 {
+	if len(o) == 0 {
+		return 0
+	}
 	return Floors(o).by(func(key []byte) uint32 { return longHashOf(valueOf(key)) }, key)
 }
 

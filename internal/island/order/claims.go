@@ -39,8 +39,10 @@ func (s *sequencer) claim(st *step) {
 // doubt gives an op the floor above its session's write in doubt.
 func (s *sequencer) doubt(op *record.Op) {
 	op.Floor, op.Pins = s.turns.overwriteOf(op.Key), s.Level >= level.Doubts.Level
-	if op.Floor != 0 && op.Kind == record.Expire {
-		op.ValueFloor, op.Doubter = s.turns.turn.Overwrites.OfValue(op.Key), s.turns.doubter()
+	if op.Floor != 0 && op.Kind == record.Expire || op.Kind == record.Incr && !record.IsRow(op.Key) {
+		if op.ValueFloor = s.turns.turn.Overwrites.OfValue(op.Key); op.ValueFloor != 0 {
+			op.Doubter = s.turns.doubter()
+		}
 	}
 }
 

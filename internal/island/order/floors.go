@@ -22,7 +22,7 @@ const failuresKept = 1000
 type Floors struct {
 	Own    record.Writer // this node
 	byKey  keyStamps
-	values keyStamps // only the writes that may have replaced one
+	values keyStamps // Set is for the writes that may have replaced one, and Any for those that mayEndCounts
 	moves  ownMoves
 	failed recent[Lane, time.Duration] // the keys of this node's own writes that were not saved, and when each was first tried
 }
@@ -41,9 +41,17 @@ func (f *Floors) Note(cameAt, now time.Duration, s Session, ops []record.Op, o O
 		for op := range changing(ops) {
 			f.byKey.bound(floorsKept)
 			f.byKey.raise(uint64(s.Writer), op.Key, record.StampsOf(op.Kind, turn.Next(op.Key)))
-			if mayCreate(op) || !op.Kind.Counts() && !onlyRetimes(op, turn) {
+			if onlyRetimes(op, turn) {
+				if had := f.values.of(uint64(s.Writer), op.Key).Set; had != 0 { // it may time that value
+					f.values.raise(uint64(s.Writer), op.Key, record.Stamps{Any: had})
+				}
+			} else if mayCreate(op) || !op.Kind.Counts() {
 				f.values.bound(floorsKept)
-				f.values.raise(uint64(s.Writer), op.Key, record.Stamps{Set: turn.Next(op.Key)})
+				stamps := record.Stamps{Set: turn.Next(op.Key)}
+				if mayEndCounts(op) {
+					stamps.Any = stamps.Set
+				}
+				f.values.raise(uint64(s.Writer), op.Key, stamps)
 			}
 		}
 	}
@@ -82,6 +90,8 @@ func (f *Floors) Lift(cameAt time.Duration, s Session, ops []record.Op) bool {
 		turn.Overwrites = turn.Overwrites.With(op.Key, doubts.Against(op.Kind))
 		if mayRetime(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, f.values.of(uint64(s.Writer), op.Key).Set)
+		} else if mayCount(op) {
+			turn.Overwrites = turn.Overwrites.WithValue(op.Key, f.values.of(uint64(s.Writer), op.Key).Any)
 		}
 	}
 	return true
@@ -100,6 +110,13 @@ func changing(ops []record.Op) iter.Seq[*record.Op] {
 
 // mayCreate reports whether op can make a collection of a missing key.
 func mayCreate(op *record.Op) bool { return op.Kind == record.Open || op.Kind.ForStream() }
+
+// mayEndCounts reports whether op can leave what later increments cannot count on: a collection, or a value that expires.
+func mayEndCounts(op *record.Op) bool {
+	return mayCreate(op) || op.Kind == record.Set && op.Timing.Rule() >= record.After || op.Kind == record.Declare || op.Kind == record.Copy || op.Kind == record.Gather
+}
+
+func mayCount(op *record.Op) bool { return op.Kind == record.Incr || op.Kind == record.AddFloat }
 
 func mayRetime(op *record.Op) bool { return op.Kind == record.Expire || op.Kind == record.Declare }
 
@@ -133,6 +150,8 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 		turn.Overwrites, turn.Left = turn.Overwrites.With(op.Key, floor), token.Left
 		if mayRetime(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.ValueFloor(op.Key))
+		} else if mayCount(op) {
+			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.Overwrites.OfValue(op.Key))
 		}
 	}
 	return turn
@@ -145,13 +164,14 @@ func Doubted(token session.Token, turn session.Turn, ops []record.Op) session.To
 	}
 	for op := range changing(ops) {
 		if token = token.Doubt(turn, op.Key); op.Kind.Counts() {
-			if token = token.Changed(op.Key); mayCreate(op) {
-				token = token.Created(op.Key)
-			}
+			token = token.Changed(op.Key)
 		} else if onlyRetimes(op, &turn) {
 			token = token.Retimed(op.Key)
 		} else {
 			token = token.Overwrote(op.Key)
+		}
+		if mayEndCounts(op) {
+			token = token.Created(op.Key)
 		}
 	}
 	return token

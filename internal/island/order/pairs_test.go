@@ -73,7 +73,8 @@ func byClient(command string, first, second []record.Op) record.Writer {
 	first[0].Turn = timed(token.Turn(), secondAt+100)
 	first[0].Turn.Ceiling = firstAt + first[0].Turn.Span()
 	keys, retimed, overwritten := written.Keys(bytes.Fields([]byte(command)))
-	token = token.Lost(token.IfLost(first[0].Turn.Ceiling), keys...).Retimed(retimed...).Overwrote(overwritten...).Changed(keys...)
+	token = token.Lost(token.IfLost(first[0].Turn.Ceiling), keys...).Retimed(retimed...).Overwrote(overwritten...)
+	token = token.Created(written.Creates(bytes.Fields([]byte(command)))...).Changed(keys...)
 	second[0].Turn = timed(order.TurnOf(moved(token), second), secondAt)
 	return otherNode
 }
@@ -298,8 +299,7 @@ func TestNoWriteUndoesItsSessionsNextAtANewHost(t *testing.T) {
 
 func TestNoWriteUndoesItsSessionsNextInAMerge(t *testing.T) {
 	everyPair(t, split, withFloors, map[string]*regexp.Regexp{
-		"missing": regexp.MustCompile(`^(H|SADD|Z|GEO|X|ATOLL.LOAD|EVAL.*HINCRBY).*, then (IN|DE)CR`), // a new collection beats a new counter
-		"stream":  regexp.MustCompile(`^X(GROUP|READGROUP|ACK|CLAIM|AUTOCLAIM).*, then X(GROUP SETID|GROUP DELCONSUMER|READGROUP|CLAIM|AUTOCLAIM)`),
+		"stream": regexp.MustCompile(`^X(GROUP|READGROUP|ACK|CLAIM|AUTOCLAIM).*, then X(GROUP SETID|GROUP DELCONSUMER|READGROUP|CLAIM|AUTOCLAIM)`),
 	})
 }
 

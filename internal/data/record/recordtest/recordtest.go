@@ -158,6 +158,9 @@ func (s *Step) applyTimed(t *rapid.T, pins bool) {
 		s.Op.Pins, s.Op.Floor = true, max(0, rapid.Int64Range(-40, 25).Draw(t, "pin"))
 		s.Op.ValueFloor = max(0, rapid.Int64Range(-25, 50).Draw(t, "rank"))
 		s.Op.Doubter = new(record.DoubterOf(0, s.Write.Writer))
+	} else if pins && s.Op.Kind == record.Incr {
+		s.Op.Pins, s.Op.ValueFloor = true, rapid.SampledFrom([]int64{0, 0, 0, 5, 15, 25, 6 * second}).Draw(t, "counter")
+		s.Op.Doubter = new(record.DoubterOf(0, s.Write.Writer))
 	}
 	s.Op.On(clock)
 	s.After, s.Hidden, s.Result = s.Before.Apply(s.Op, s.Write)

@@ -277,7 +277,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 		in.siblings[0] = winner.retimed(op, w)
 		s.touch(&in.siblings[0], op.Pins)
 	case op.Merging == Amends && existed:
-		in.siblings[0] = winner.amended(op.Value, w)
+		in.siblings[0] = winner.amended(op, w)
 	default:
 		if in.siblings[0] = winner.overwritten(op, w); winner.base.kind != TypeString && !op.KeepsRows && !winner.base.worn() {
 			replacedRows = s.clear(op, winner, &in.siblings[0])

@@ -39,8 +39,8 @@ func (s *sequencer) claim(st *step) {
 // doubt gives an op the floor above its session's write in doubt.
 func (s *sequencer) doubt(op *record.Op) {
 	op.Floor, op.Pins = s.turns.overwriteOf(op.Key), s.Level >= level.Doubts.Level
-	if op.Floor != 0 && op.Kind == record.Expire || op.Kind == record.Incr && !record.IsRow(op.Key) {
-		if op.ValueFloor = s.turns.turn.Overwrites.OfValue(op.Key); op.ValueFloor != 0 {
+	if op.Floor != 0 && op.Kind == record.Expire || op.Kind == record.Incr && !record.IsRow(op.Key) || op.Merging == record.Amends {
+		if op.ValueFloor = s.turns.turn.Overwrites.OfValue(record.Owner(op.Key)); op.ValueFloor != 0 {
 			op.Doubter = s.turns.doubter()
 		}
 	}

@@ -90,7 +90,7 @@ func (f *Floors) Lift(cameAt time.Duration, s Session, ops []record.Op) bool {
 		turn.Overwrites = turn.Overwrites.With(op.Key, doubts.Against(op.Kind))
 		if mayRetime(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, f.values.of(uint64(s.Writer), op.Key).Set)
-		} else if mayCount(op) {
+		} else if mayPin(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, f.values.of(uint64(s.Writer), op.Key).Any)
 		}
 	}
@@ -116,7 +116,10 @@ func mayEndCounts(op *record.Op) bool {
 	return mayCreate(op) || op.Kind == record.Set && op.Timing.Rule() >= record.After || op.Kind == record.Declare || op.Kind == record.Copy || op.Kind == record.Gather
 }
 
-func mayCount(op *record.Op) bool { return op.Kind == record.Incr || op.Kind == record.AddFloat }
+// mayPin reports whether op builds on a value that such a write may have replaced: a counter, or a stream's group.
+func mayPin(op *record.Op) bool {
+	return op.Kind == record.Incr || op.Kind == record.AddFloat || op.Kind == record.OnStream
+}
 
 func mayRetime(op *record.Op) bool { return op.Kind == record.Expire || op.Kind == record.Declare }
 
@@ -150,7 +153,7 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 		turn.Overwrites, turn.Left = turn.Overwrites.With(op.Key, floor), token.Left
 		if mayRetime(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.ValueFloor(op.Key))
-		} else if mayCount(op) {
+		} else if mayPin(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.Overwrites.OfValue(op.Key))
 		}
 	}

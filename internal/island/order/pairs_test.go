@@ -299,7 +299,9 @@ func TestNoWriteUndoesItsSessionsNextAtANewHost(t *testing.T) {
 
 func TestNoWriteUndoesItsSessionsNextInAMerge(t *testing.T) {
 	everyPair(t, split, withFloors, map[string]*regexp.Regexp{
-		"stream": regexp.MustCompile(`^X(GROUP|READGROUP|ACK|CLAIM|AUTOCLAIM).*, then X(GROUP SETID|GROUP DELCONSUMER|READGROUP|CLAIM|AUTOCLAIM)`),
+		// An XACK always counts, and DELCONSUMER spares the other side's deliveries. The rest differ only in an old
+		// round's mark, or in a time: no node here waits for its floor; see TestAnUncertainClaimLosesToItsSessionsNext.
+		"stream": regexp.MustCompile(`^X(ACK|CLAIM|AUTOCLAIM).*, then X(CLAIM|AUTOCLAIM)|^X(READGROUP|CLAIM|AUTOCLAIM).*, then XGROUP DELCONSUMER|^XREADGROUP.*, then X(GROUP SETID|READGROUP)`),
 	})
 }
 

@@ -100,6 +100,9 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	}
 	v := s.viewOfStream(st, &head, draft, w)
 	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(streamSteps), Bytes: MaxToldBytes - s.told}, s.clock.Now)
+	if st.op.Kind == record.OnStream { // the later of two islands' deliveries wins, and that must be the session's next
+		rows.Now -= s.turns.pastTop(key)
+	}
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
 	rows.Behind, rows.Removable, rows.Earlier = w == merging, s.removable(key), s.streamGave
 	if rows.Loose = st.op.Kind == record.AddEntry && s.store.IsLoose(key); rows.Behind {

@@ -103,6 +103,14 @@ func (t *turns) floorOf(key []byte) int64 {
 	return max(t.turn.FloorOf(key), t.turn.FloorOf(record.Owner(key)))
 }
 
+// pastTop is how far the host's present is past the request's top for a key.
+func (t *turns) pastTop(key []byte) int64 {
+	if t.turn.None() {
+		return 0
+	}
+	return max(t.now-t.turn.Top(key), 0)
+}
+
 // overwriteOf is floorOf for record.Op.Floor.
 func (t *turns) overwriteOf(key []byte) int64 {
 	if len(t.turn.Overwrites) == 0 {

@@ -11,8 +11,13 @@ import (
 // refuses other apps' writes from far away. So a call whose context has ended still takes its answer, in the
 // background. Until then the session's next writes to those keys wait, and Token counts the write as lost.
 
-// lingerFor is how long such a call waits for its answer.
-const lingerFor = 300 * time.Millisecond
+const (
+	// lingerFor is how long such a call waits for its answer.
+	lingerFor = 300 * time.Millisecond
+	// heldFor is about the longest that a node holds a write to the key of a lost one. A call lingers
+	// for that too, or each one that was cancelled in the wait would begin another.
+	heldFor = 2 * time.Second
+)
 
 // exchangeWrites is exchange, for calls whose loss the session must know of.
 func (c *Client) exchangeWrites(ctx context.Context, cn *conn, calls []*call, commands [][]any) ([]Reply, error) {
@@ -60,7 +65,7 @@ func (c *Client) linger(cn *conn, l *loss, answered <-chan struct{}, err *error)
 	}
 	go func() {
 		defer cn.stay.calls.Done()
-		defer time.AfterFunc(lingerFor, cn.close).Stop()
+		defer time.AfterFunc(lingerFor+c.session.heldUp(l), cn.close).Stop()
 		<-answered
 		if cn.close(); *err != nil {
 			c.session.lose(l)
@@ -79,6 +84,18 @@ func (m *memory) fear(l *loss, most int) bool {
 	}
 	l.settled, m.feared = make(chan struct{}), append(slices.Clip(m.feared), l)
 	return true
+}
+
+// heldUp is for how much longer a node may hold the writes of l.
+func (m *memory) heldUp(l *loss) (left time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, earlier := range m.lost {
+		if earlier.touches(l) {
+			left = max(left, heldFor-time.Since(earlier.at))
+		}
+	}
+	return left
 }
 
 func (m *memory) settle(l *loss) {

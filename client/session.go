@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"atoll/internal/api/written"
 	"atoll/internal/data/session"
@@ -20,6 +21,7 @@ type memory struct {
 	text string // of seen; empty before the first token
 
 	lostFloor int64
+	lost      []*loss // the last, for heldUp
 	feared    []*loss // of cancelled calls; never changed in place
 }
 
@@ -92,6 +94,7 @@ type loss struct {
 	keys, retimed, overwritten [][]byte // the first are sorted
 	created                    [][]byte
 	anyKey                     bool          // one of them is of an unknown kind, and may write keys that it does not name
+	at                         time.Time     // when it became final
 	settled                    chan struct{} // see linger
 }
 
@@ -134,6 +137,8 @@ func (l *loss) after(seen session.Token) session.Token {
 func (m *memory) lose(l *loss) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	l.at = time.Now()
+	m.lost = append(slices.DeleteFunc(m.lost, func(old *loss) bool { return l.at.Sub(old.at) > heldFor }), l)
 	before := m.seen.Floor
 	if m.seen = l.after(m.seen); m.seen.Floor > before {
 		m.lostFloor = m.seen.Floor

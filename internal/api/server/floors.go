@@ -1,6 +1,8 @@
 package server
 
 import (
+	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,11 +80,26 @@ func (c *conn) awaitsFloor(k *call, ops []record.Op) bool {
 func (c *conn) waitForKeys(ops []record.Op) (wait time.Duration) {
 	for i := range ops {
 		if op := &ops[i]; op.Kind.ChangesValue() && !op.Kind.Adds() && !op.Kind.MovesStock() {
-			wait = max(wait, c.waitFor(c.server.floors.of(op.Key, c.now)))
-			if c.ceiling == 0 || c.machine == 0 { // a client with IFLOST raises its floors again if a call ends in this wait
-				wait = max(wait, c.waitFor(c.taken.Keys.Of(op.Key)))
-			}
+			wait = max(wait, c.waitFor(c.server.floors.of(op.Key, c.now)), c.waitForBrought(op.Key))
 		}
+	}
+	return wait
+}
+
+// waitForBrought is for the floor in the session's token. A client with IFLOST raises that again if it gives up in this wait, as
+// a Go client of 0.4.0 with short deadlines does. It would never write again, so a session that has done so is not held twice.
+func (c *conn) waitForBrought(key []byte) time.Duration {
+	floor := c.taken.Keys.Of(key)
+	wait := c.waitFor(floor)
+	if wait == 0 || c.ceiling == 0 || c.machine == 0 {
+		return wait
+	}
+	name, held := binary.LittleEndian.AppendUint64(slices.Clip(key), c.taken.ID), &c.server.heldForFloors
+	switch top := held.of(name, c.now); {
+	case floor > top+c.server.hold.Milliseconds():
+		held.add(name, max(c.ceiling, floor), c.now, 2*c.server.hold)
+	case floor > top:
+		return 0
 	}
 	return wait
 }

@@ -43,6 +43,27 @@ func TestAWriteAfterADoubtWaitsForItsKeysFloor(t *testing.T) {
 	}
 }
 
+// bringFloor gives a connection with IFLOST, whose token is that of a lost write to k.
+func (f *fake) bringFloor(ceiling int64) *client {
+	c, token := f.dial(), session.Token{ID: 1}.Lost(session.Token{}.IfLost(ceiling), []byte("k"))
+	c.script("ATOLL.SESSION "+string(token.Text(0)), "a1....", "ATOLL.SESSION IFLOST", "a1....")
+	return c
+}
+
+func TestAWriteUnderIfLostWaitsForTheFloorThatItsTokenBrought(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute})
+	floor := f.MeshTime(f.Now()) + 300
+	if f.bringFloor(floor).script("SET k next", "+OK"); f.MeshTime(f.Now()) < floor {
+		t.Errorf("it was saved %d ms early", floor-f.MeshTime(f.Now()))
+	}
+}
+
+func TestASessionThatMayHaveGivenUpInThatWaitIsNotHeldAgain(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute})
+	f.bringFloor(f.MeshTime(f.Now())+time.Second.Milliseconds()).script("SET k held", "+OK")
+	f.bringFloor(f.MeshTime(f.Now())+45_000).script("SET k next", "+OK")
+}
+
 func TestAFloorHoldsUpNoIncrementAndNoOtherKey(t *testing.T) {
 	f := start(t, Config{Timeout: time.Minute})
 	c, _ := f.doubt("SET k 1", 40_000)

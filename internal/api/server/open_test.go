@@ -3,9 +3,7 @@ package server
 import (
 	"bytes"
 	"testing"
-	"time"
 
-	"atoll/internal/data/session"
 	"atoll/internal/island/order"
 )
 
@@ -36,13 +34,4 @@ func TestOpenARestedClientsCommandIsDroppedWholeIfItClosesAfterADelete(t *testin
 		t.Fatalf("%d of its ops ran, which is not the expected failure", len(ops))
 	}
 	t.Log("expected failure: none of it ran")
-}
-
-func TestOpenAWriteUnderIfLostIsStampedAheadByTheFloorThatItsTokenBrought(t *testing.T) {
-	f := start(t, Config{Timeout: time.Minute})
-	c, key := f.dial(), []byte("k")
-	token := session.Token{ID: 1}.Lost(session.Token{}.IfLost(f.MeshTime(f.Now())+40_000), key)
-	c.script("ATOLL.SESSION "+string(token.Text(0)), "a1....", "ATOLL.SESSION IFLOST", "a1....")
-	c.script("SET k next", "+OK")
-	t.Log("expected failure: it was saved before the clock had passed its floor")
 }

@@ -131,15 +131,17 @@ type Server struct {
 	classes    atomic.Pointer[classes] // nil until set
 	admission  admission
 	floors     comingFloors
-	cursors    cursors
-	scripts    scripts
-	audience   audience
-	slow       slowLog
-	logins     logins
-	gates      gates
-	resends    *guard.Resends
-	pulse      guard.Pulse
-	meter      meter.Meter
+	// heldForFloors has, by key and session, the top of a write that has waited for its token's floor.
+	heldForFloors comingFloors
+	cursors       cursors
+	scripts       scripts
+	audience      audience
+	slow          slowLog
+	logins        logins
+	gates         gates
+	resends       *guard.Resends
+	pulse         guard.Pulse
+	meter         meter.Meter
 
 	poller   *Poller
 	starting sync.Mutex   // see handOver

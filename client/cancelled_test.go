@@ -99,3 +99,18 @@ func TestACancelledWriteThatIsHeldUpDoesNotReplaceTheNext(t *testing.T) {
 		}
 	}
 }
+
+// Its node holds the next write until the floor has passed, which is longer than a call lingers as a rule.
+func TestACallThatIsCancelledBehindAFloorRaisesNoOther(t *testing.T) {
+	key := meshtest.Prefix(t)
+	c, passed := cancelSet(t, key, 400*time.Millisecond)
+	<-passed
+	floor := floorOf(t, c, key)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_ = c.Set(ctx, key, "hurried") // a busy machine may be past the floor
+	must(t, c.Set(t.Context(), key, "next"))
+	if raised := floorOf(t, c, key) - floor; raised > 100 {
+		t.Errorf("the floor has risen by %d ms", raised)
+	}
+}

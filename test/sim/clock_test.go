@@ -386,22 +386,3 @@ func TestAClockIsNotTheBetterOneForHavingBeenOffThroughPowerCuts(t *testing.T) {
 		b.expectRightClocks()
 	})
 }
-
-// This is an expected failure. To the site, the hour looks like one with no power; see journal/bugs/clock-across-restarts.md.
-func TestASiteThatRebootsWithAllClocksAheadLosesToALaterWrite(t *testing.T) {
-	onSeeds(t, twoPairs, idle(), func(b bench) {
-		b.cutOffB()
-		b.switchOff("b")
-		b.switchOn("b", time.Hour)
-		b.set("b-1", "k", "earlier")
-		b.Run(5 * time.Second)
-		b.set("a-1", "k", "later")
-		b.Do("{do: heal}")
-		b.await(10*time.Second, "both values are there", func(m *Machine) bool { return len(b.values(m, "k")) == 2 })
-		if got := b.values(b.Machine("a-1"), "k"); got[0] == "later" {
-			b.t.Errorf("k is %q: this is no longer an expected failure", got)
-		} else {
-			b.t.Logf("expected failure: k is %q", got)
-		}
-	})
-}

@@ -1,11 +1,16 @@
 package server
 
 import (
+	"encoding/base64"
+	"math"
+	"strings"
 	"testing"
 	"time"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/secret"
 	"atoll/internal/data/session"
+	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 )
 
@@ -94,4 +99,30 @@ func TestOnlyANodeCanPutAFloorFarAhead(t *testing.T) {
 			f.dial().script("ATOLL.SESSION "+string(token.Text(0)), want)
 		}
 	}
+}
+
+// It joins tokens as this one does, but reads only the first range of the ID's origin, where a seal follows.
+func TestAnOldGoClientsDoubtFromAClockThatIsAheadIsTakenOn(t *testing.T) {
+	cfg := Config{TokenNames: onlyName(secret.Mesh{1})}
+	f, fast := start(t, cfg), start(t, cfg)
+	f.upgraded.Store(true)
+	fast.upgraded.Store(true)
+	fast.lead.Store(time.Hour.Milliseconds())
+	c := fast.dial()
+	c.send("ATOLL.SESSION IFLOST")
+	ifLost, _, _ := session.Parse([]byte(c.reply()))
+	c.send("ATOLL.SESSION")
+	raw, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(c.reply(), "a1."))
+	r := wire.NewReader(raw[4 : len(raw)-4])
+	r.Fixed()
+	frontier.Read(r)
+	const overwriteOrigins = math.MaxUint64 - 1 - 1<<16 - 1<<32
+	token := session.Token{ID: ifLost.ID}.Lost(session.Token{Floor: ifLost.Floor}, []byte("k"))
+	f.dial().script("ATOLL.SESSION "+string(token.Text(0)), "-TRYAGAIN...")
+	for _, span := range frontier.Read(r) {
+		if hash := span.Origin - overwriteOrigins; hash < 1<<32 {
+			token.Overwrites = append(token.Overwrites, session.KeyFloor{Key: uint32(hash), Floor: int64(span.Last)})
+		}
+	}
+	f.dial().script("ATOLL.SESSION "+string(token.Text(0)), "a1....")
 }

@@ -146,7 +146,7 @@ func (c *conn) token(args [][]byte) {
 			return
 		}
 		var explained bool
-		if more, explained = more.Checked(c.server.sealKeys(), c.server.bestTime(c.now)); !explained && c.server.backend.Level().Mesh >= level.Doubts.Level {
+		if more, explained = more.Checked(c.server.sealKeys(), taken.Seal, c.server.bestTime(c.now)); !explained && c.server.backend.Level().Mesh >= level.Doubts.Level {
 			c.out.Error(errTokenAhead)
 			return
 		}
@@ -163,7 +163,11 @@ func (c *conn) token(args [][]byte) {
 	meshTime := c.server.backend.MeshTime(c.now)
 	taken = taken.Aged(meshTime).UsedAt(uint32(c.server.cfg.Node), process, meshTime)
 	taken = c.sealed(taken)
-	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
+	given := taken.Join(session.Token{Process: process, There: c.seen})
+	if c.ceiling != 0 && c.server.backend.Level().Mesh >= level.Doubts.Level { // it vouches for the token from IFLOST
+		given = given.ForOldClients()
+	}
+	token, err := encodeToken(mesh, given)
 	if err != nil {
 		c.out.Error("ERR " + err.Error())
 		return
@@ -178,6 +182,7 @@ func (c *conn) token(args [][]byte) {
 // floor is above it. An app that gets no answer to them is then as safe as after UNCERTAIN.
 func (c *conn) tokenIfLost() {
 	c.taken.ID, c.ceiling = c.sessionID(), c.server.ceilingAt(c.now)
+	c.taken.Seal = c.sealed(session.Token{Floor: c.ceiling, Seal: c.taken.Seal}).Seal
 	c.out.Bulk(c.sealed(c.taken.IfLost(c.ceiling)).WithWait(c.waitFor(c.taken.Floor)).Text(c.meshName()))
 }
 

@@ -43,6 +43,7 @@ var (
 	Sparing     = Feature{"keeping what a closed connection replaces", 2}
 	Groups      = Feature{"a transaction, or a command that edits or copies a value,", 1}
 	Offsite     = Feature{"holding an OK until another site has the write", 2}
+	Reordering  = Feature{"restoring a value that a wrong clock has made lose", 2}
 	Chores      = Feature{"a head that a chore has written", 2}
 	Rosters     = Feature{"asking for the rows of a collection in a merge", 2}
 )

@@ -9,6 +9,7 @@ import "slices"
 const (
 	fromBackup = 1 + iota // it brings its own value
 	noUndo
+	reorders // it names the present value's version, and keeps that value all the same; see Misdating
 )
 
 // RestoreIfOp restores the conflict with the version loser, if the key is still at the version seen.
@@ -46,7 +47,10 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 	case op.Cond == IfVersion && !s.atVersion(op.Value):
 		return s, nil, Result{Status: Outdated}
 	case op.Kind == Restore:
-		next, hidden = s.restore(loser, op, op.Cond != Always, displaced, w)
+		next, hidden = s.restore(loser, op, op.Cond != Always && op.Delta != reorders, displaced, w)
+		if op.Delta == reorders && next.HasSibling(w.Dot) {
+			s.keepDeadline(&dismissal.base, &next.siblings[0])
+		}
 	}
 	return next, append(hidden, dismissal.losing(&base{dot: w.Dot, stamp: w.Stamp}, outranked)), Result{} // or it would pass for an old entry
 }

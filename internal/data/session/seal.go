@@ -29,6 +29,30 @@ func SealOf(key string, meshTime int64) Seal {
 
 func (s Seal) time() int64 { return int64(s&^sealMark>>32) << sealStepBits }
 
+// A Go client of 0.4.0 drops a seal, but keeps the highest floor under each name in Overwrites. So a seal also
+// travels as two of those, each with its time above one half of its MAC. They are higher than any real floor.
+const (
+	sealHalf, otherSealHalf = 1, 2 // their hashes
+	halfBits, halfShift     = 16, 20
+)
+
+// ForOldClients is t with its seal in that form. Only Text may follow.
+func (t Token) ForOldClients() Token {
+	if time := int64(t.Seal&^sealMark>>32) << halfShift; time != 0 {
+		t.Overwrites = Overwrites(Floors(t.Overwrites).with(KeyFloor{sealHalf, time | int64(uint16(t.Seal>>halfBits))}, KeyFloor{otherSealHalf, time | int64(uint16(t.Seal))}))
+		t.Seal = 0
+	}
+	return t
+}
+
+// sealOfHalves is 0 unless both are there.
+func sealOfHalves(one, other uint64) Seal {
+	if one == 0 || other == 0 {
+		return 0
+	}
+	return sealMark | Seal(one>>halfShift&lastSealStep)<<32 | Seal(uint16(one))<<halfBits | Seal(uint16(other))
+}
+
 // top is the highest floor in t.
 func (t Token) top() int64 {
 	top := t.Floor
@@ -47,8 +71,9 @@ func (t Token) Sealed(key string, reached int64) Token {
 }
 
 // Checked is t without a false seal. It reports whether the seal or the mesh time explains all of its floors.
-func (t Token) Checked(keys []string, meshTime int64) (_ Token, explained bool) {
-	if t.Seal != 0 && !slices.ContainsFunc(keys, func(key string) bool { return t.Seal == SealOf(key, t.Seal.time()) }) {
+// known is a seal that needs no check.
+func (t Token) Checked(keys []string, known Seal, meshTime int64) (_ Token, explained bool) {
+	if t.Seal != 0 && t.Seal != known && !slices.ContainsFunc(keys, func(key string) bool { return t.Seal == SealOf(key, t.Seal.time()) }) {
 		t.Seal = 0
 	}
 	return t, t.top() <= max(meshTime, t.Seal.time())+MaxLife.Milliseconds()

@@ -185,6 +185,7 @@ func (t Token) Append(b []byte) []byte {
 // ReadToken reads what Token.Append wrote.
 func ReadToken(r *wire.Reader) Token {
 	t := Token{Process: r.Fixed(), There: frontier.Read(r)}
+	var halves [2]uint64
 	for _, span := range frontier.Read(r) {
 		switch {
 		case span.Origin < nodeOrigin:
@@ -203,11 +204,14 @@ func ReadToken(r *wire.Reader) Token {
 			t.Node = uint32(span.First)
 		case span.Origin < overwriteOrigins:
 			t.Left = t.Left.join(KeyFloor{uint32(span.Origin - moveOrigins), int64(span.Last)})
+		case span.Origin == overwriteOrigins+sealHalf, span.Origin == overwriteOrigins+otherSealHalf:
+			halves[span.Origin-overwriteOrigins-sealHalf] = span.Last
 		case span.Origin < keyOrigins:
 			t.addOverwrites(KeyFloor{uint32(span.Origin - overwriteOrigins), int64(span.Last)})
 		default:
 			t = t.raise(KeyFloor{uint32(span.Origin - keyOrigins), int64(span.Last)})
 		}
 	}
+	t.Seal = max(t.Seal, sealOfHalves(halves[0], halves[1]))
 	return t.raise()
 }

@@ -123,7 +123,24 @@ func (r Reading) mayComeFrom(other Reading) bool {
 // that the other did not go on from. So a wrong guess never moves the deadlines from before it.
 func (r Reading) LeadOver(next Reading) int64 {
 	lead := r.Time - r.Corrected - (next.Time - next.Corrected)
-	if lead <= inStep || r.Guesses == 0 || r.SameClock(next) || next.mayComeFrom(r) {
+	if lead <= inStep || !r.wasDroppedFor(next) {
+		return 0
+	}
+	return lead
+}
+
+func (r Reading) wasDroppedFor(next Reading) bool {
+	return r.Guesses > 0 && !r.SameClock(next) && !next.mayComeFrom(r)
+}
+
+// StampsOver is LeadOver for stamps, and is negative for a guess that was behind. That may have begun
+// up to SaveEvery before the last stamps of its keys, which later writes inherit. So that much is left out.
+func (r Reading) StampsOver(next Reading) int64 {
+	lead := r.Time - next.Time
+	if lead < 0 {
+		lead = min(lead+SaveEvery.Milliseconds(), 0)
+	}
+	if max(lead, -lead) <= inStep || !r.wasDroppedFor(next) || r.Corrected != next.Corrected || r.SetBack != next.SetBack {
 		return 0
 	}
 	return lead

@@ -38,6 +38,7 @@ type expiry struct {
 	proofAge        time.Duration // of the last that set the clock, as it came
 	roundEnded      bool
 	droppedClock    droppedClock
+	reordering      reordering
 	tidying         tidying
 
 	// For other goroutines: how far the deadlines' clock is ahead of the boot clock, and the wall clock of that.

@@ -7,6 +7,7 @@ import (
 
 	"atoll/internal/data/record"
 	"atoll/internal/role/cache"
+	"atoll/test/drill/scenario"
 )
 
 // strandTail leaves a write that is never saved with the standby of a-0, and kills that standby.
@@ -102,6 +103,44 @@ func TestOpenWhatTheLeadersCrashedWithUndoesALaterWrite(t *testing.T) {
 	onSeeds(t, calmSites, idle(), func(b bench) {
 		b.leaveTailWithBothLeaders(func(host, standby *Machine) { b.killAll(host, standby) })
 		b.Mend()
+		b.Run(8 * time.Second)
+		got := fmt.Sprint(b.values(b.Machine("a-2"), "n"))
+		if b.expectFailure(got == "[100 41]", "the value and its conflicts are %s", got); got != "[100 41]" && got != "[41]" {
+			b.t.Errorf("they are %s", got)
+		}
+	})
+}
+
+// The standby and the rest of the island see what they see in the test above, and the host's disk is the same too.
+func TestWhatTheLeadersSavedOutlastsAnOldCopyOfTheHostsDisk(t *testing.T) {
+	t.Parallel()
+	unjudged(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("a-0", "n", "40")
+		b.Run(time.Second)
+		host, standby := b.Machine("a-0"), b.Machine("a-1")
+		host.oldDisk = host.Disk.Clone()
+		b.Do("{do: split, sides: [[a-0, a-1], [rest]]}")
+		b.set(host.ID, "n", "100")
+		b.killAll(host, standby)
+		b.Do("{do: heal}")
+		b.Run(4 * time.Second)
+		b.save("a-2", addOne)
+		b.Start(host, scenario.DiskOld)
+		b.Run(4 * time.Second)
+		b.Start(standby, scenario.DiskKept)
+		b.Run(8 * time.Second)
+		b.awaitValues("n", "100", "41")
+	})
+}
+
+// Site b cannot tell that tail from one which the host had saved just before the split, so it takes it over.
+func TestOpenATailThatAnotherIslandHasTakenOverUndoesALaterWrite(t *testing.T) {
+	t.Parallel()
+	unjudged(t, calmSites, idle(), func(b bench) {
+		b.leaveTailWithBothLeaders(func(_, standby *Machine) { b.Do("{do: split, sides: [[a-1, b], [rest]]}") })
+		b.Run(2 * time.Second)
+		b.Do("{do: heal}")
 		b.Run(8 * time.Second)
 		got := fmt.Sprint(b.values(b.Machine("a-2"), "n"))
 		if b.expectFailure(got == "[100 41]", "the value and its conflicts are %s", got); got != "[100 41]" && got != "[41]" {

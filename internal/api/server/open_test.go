@@ -35,3 +35,11 @@ func TestOpenARestedClientsCommandIsDroppedWholeIfItClosesAfterADelete(t *testin
 	}
 	t.Log("expected failure: none of it ran")
 }
+
+// The SET may be another app's, and the RENAME must then run.
+func TestOpenADepartedClientsRenameMovesTheValueThatGotAheadOfIt(t *testing.T) {
+	if ops := handedOver(t, "RENAME a b", "SET a next", order.Saved, true); len(ops) == 0 {
+		t.Fatal("it was left out, which is not the expected failure")
+	}
+	t.Log("expected failure: it ran after the SET")
+}

@@ -64,9 +64,10 @@ func TestACollectionsDeadlineHoldsOnlyForItsOwnSessionsUncertainValue(t *testing
 	}
 }
 
-// A connection with no token has no name, so the pin cannot tell that DEL from the script's.
+// A connection with no token has no name, so the pin cannot tell that DEL from the script's. The session must have
+// moved: a node that has confirmed the DEL shows it to the renewal, and one that has not must let the renewal win.
 func TestOpenARenewalAfterAScriptBeatsAnotherAppsDeleteThroughItsNode(t *testing.T) {
-	got := newPairs(t, "SET k 40 EX 600").play("EVAL return(1) 1 k", "EXPIRE k 900", byNode, func(p *pairs, saver order.Site, first []record.Op) order.Site {
+	got := newPairs(t, "SET k 40 EX 600").play("EVAL return(1) 1 k", "EXPIRE k 900", byToken, func(p *pairs, saver order.Site, first []record.Op) order.Site {
 		near := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first)
 		near.Run(secondAt+300, firstNode, opsOf(t, "DEL k"))
 		return p.merge(saver, near)

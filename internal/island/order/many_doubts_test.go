@@ -51,3 +51,21 @@ func TestAFullTokenLeavesKeysAloneThatWereNeverInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// Its filter is then nearly full, so the DEL of a missing key counts as a write, and is stamped at the floor.
+func TestOpenATokenWithThousandsOfDoubtsUndoesAnotherAppsEarlierSet(t *testing.T) {
+	var token session.Token
+	for i := range 5000 {
+		token = order.Doubted(token, timed(session.Turn{}, firstAt+1), []record.Op{{Key: fmt.Append(nil, "other", i)}})
+	}
+	got := newPairs(t, "").play("SET i 1", "DEL k", func(_ string, first, second []record.Op) record.Writer {
+		first[0].Turn, second[0].Turn = timed(session.Turn{}, firstAt), timed(order.TurnOf(moved(session.Token{ID: 1}.Join(token)), second), secondAt)
+		return otherNode
+	}, func(p *pairs, saver order.Site, _ []record.Op) order.Site {
+		return split(p, saver, opsOf(t, "SET k 7"))
+	})
+	if got.String() != "map[]" {
+		t.Fatalf("got %v, which is not the expected failure", got)
+	}
+	t.Log("expected failure: a DEL of a missing key has beaten the SET")
+}

@@ -15,6 +15,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Sparing a very thin or idle path](decisions/sparing-a-path.md)
 - [A site that lost a thin link could not read its own collections](bugs/cut-site-refused-its-collections.md)
 - [A node below its floor could not read what it had just set](bugs/floor-refused-keys-set-since.md)
+- [A Go client of 0.4.0 was refused after a doubt by a fast clock](bugs/old-go-client-dropped-its-seal.md)
 - [A stuck modem, a lossy radio and a rejoin by satellite](bugs/real-links.md)
 - [Views: flooding, neighbours and probing](decisions/views.md)
 - [Beacons: one node speaks for its island](decisions/beacons.md)
@@ -634,9 +635,11 @@ By the name of the file.
 - [`NOT_SAVED` for a saved write, after a new disk or `forget`](bugs/unaccounted-folders.md)
 - [An uncertain DEL beat its session's later HSET, if the hash was made again](bugs/uncertain-del-beat-a-field-of-a-remade-hash.md)
 - [An uncertain EXPIRE ended its session's later members](bugs/uncertain-expire-ended-later-members.md)
+- [An uncertain command on a consumer group undid its session's later one](bugs/uncertain-group-command-undid-a-later-one.md)
 - [An uncertain pop or `DEL` spoilt a member's later increment](bugs/uncertain-removal-beat-later-member-increment.md)
 - [An uncertain `SET` that lost still restarted a field's count](bugs/uncertain-set-restarted-a-fields-count.md)
 - [An uncertain change of type undid its session's later deadline](bugs/uncertain-type-undid-a-later-deadline.md)
+- [An uncertain collection, or a short-lived value, ended its session's later count](bugs/uncertain-write-ended-a-later-count.md)
 - [An uncertain write undid its session's later `PERSIST` or `EXPIRE`](bugs/uncertain-write-undid-later-deadline.md)
 - [An uncertain `XADD` revived a stream that its session had deleted](bugs/uncertain-xadd-revived-a-stream.md)
 - [Users that had not changed waited for those that had](bugs/unchanged-users-waited.md)

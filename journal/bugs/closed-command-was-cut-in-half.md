@@ -26,3 +26,5 @@
 | 2 s | `GET k` | Must give `b` | Should give `a` |
 
 With `DEL k` on B and `MSET k a j a` on A, the same runs cover [a command that is left out whole](closed-command-erased-the-next-write.md). Run 1 needs `k` missing, and run 2 needs both keys or neither. Only leaving all of it out suits both. It undoes no confirmed write and cuts no command, and nobody was told that it was saved.
+
+The same holds for a `RENAME` that a `SET` of its source has overtaken (`TestOpenADepartedClientsRenameMovesTheValueThatGotAheadOfIt`). If that `SET` is its own app's next write, the `RENAME` must be left out. If it is another app's on that machine, the `RENAME` must run. The packets are the same. [Leaving it out](../decisions/transactions.md) was the first rule, and lost honest writes with no fault.

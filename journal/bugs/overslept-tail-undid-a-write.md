@@ -16,3 +16,5 @@
 
 - Both crash (`TestOpenWhatTheLeadersCrashedWithUndoesALaterWrite`). In one run the host crashes just before its sync. In the other it syncs, answers `OK`, and loses its disk. The standby returns with the same disk and gets the same packets, and must keep the write in the second run.
 - A standby that has reported to another island keeps its tail. Discarding it [was tried](late-tail-undid-saved-writes.md), and that island waited without end. Nothing new was tried.
+
+**Both are now shown by two runs.** `TestWhatTheLeadersSavedOutlastsAnOldCopyOfTheHostsDisk` is the second run of the first: the same disks return, and the write was confirmed. For the second (`TestOpenATailThatAnotherIslandHasTakenOverUndoesALaterWrite`), the other island gets the same packets if the host had saved the write just before the split. So it must show it, and let its apps build on it. From then on it is a `SET` on one side of a split, and those beat the other side's increments.

@@ -34,6 +34,8 @@ All new connections share the next proof, and the requests of one HTTP connectio
 
 **Failed on the way.** With a timeout of 500 ms and the host 600 ms away, 0 of 10 first reads were served with no fault (`first-read-outlasts-timeout`). No proof can come in time there, since a node cannot tell how a round trip divides. Such a node now takes both ways to be equal, and serves 10 of 10 in 0.43 s. On a path that is slower downwards it can still miss a write.
 
+`sessions/short-timeout-misses-own-write` shows that, 10 times of 10, with 580 ms down and 20 up. Its control has 300 each way, and misses none. Shift the far site's clocks by 280 ms, and every node gets the same packets at the same readings in both. The read must be answered before a round trip is over, so no node can serve the one and refuse the other.
+
 ## An open connection: a trial, not kept
 
 A trial build made every read with no token wait for a proof from after it came. That is what the rule for an address at two nodes comes to when all apps share an address, as in a drill or behind a proxy.

@@ -13,3 +13,9 @@
 **Cost.** Up to 22 bytes more in a pinned key's state.
 
 **Left.** A write through one of the session's own nodes may be the one in doubt, and so may the base of a counter. The pin still beats those, and all writes once a token has left eight nodes.
+
+## Another try, which failed
+
+The open test had the renewal go through the node that had confirmed the `DEL`. That cannot happen: such a node shows the `DEL` to the renewal. It takes a session that has moved, and the test now has one.
+
+A trial left the session's former nodes out of the pin, so that only its own name counted. The `DEL` then won. But 592 pairs of writes with a token, and 12 of the Go client's, lost the session's later write. A connection has no name until it takes a token, which may be after `UNCERTAIN`. Its script's `DEL` and another app's then leave the same state, and need different winners. Naming every connection would add 8 bytes to each request and 6 to each value, and was not built.

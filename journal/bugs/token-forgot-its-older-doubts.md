@@ -15,3 +15,17 @@
 **What failed.** The first fix had no filter, and gave the floor to every key. A model-run tester of it showed that after an uncertain `MSET` of 70 keys, a renewal of another key undid a logout (`record/large-uncertain-write-undoes-a-logout`). `TestAFullTokenLeavesKeysAloneThatWereNeverInDoubt` failed with that fix.
 
 **Option that lost,** on paper. Refusing those writes would last for as long as the node that was left is off.
+
+## A full filter undoes other apps' writes
+
+`TestOpenATokenWithThousandsOfDoubtsUndoesAnotherAppsEarlierSet` shows it. The loser is from before the floor, and is in the history. A trial made the filter four times as large. These are the shares of 20,000 other keys that were taken for doubted:
+
+| Keys in doubt | 3,328 bits | 13,312 bits |
+|---|---|---|
+| 100 | 0.05% | 0.01% |
+| 300 | 6.7% | 0.5% |
+| 1,000 | 76% | 8.3% |
+| 3,000 | 100% | 62% |
+| Longest token | 2,911 characters | 7,519 |
+
+That only moves the limit, and the client would send such a token with each call for good. It was not kept. No bounded token tells all sets of keys apart. So for some key, the next island gets the same bytes whether its `DEL` must beat a `SET` from that time, or must beat nothing.

@@ -26,4 +26,4 @@ If another app changed a member after the floor and before the uncertain deadlin
 
 **Option that lost,** on paper. Pinning each counter in doubt needs no stamp, but would change its version at every chore. The overruled timer keeps its count of changes instead.
 
-**Left.** An uncertain `SET … EX` still ends an increment that was saved after its deadline, which goes to the history (`record/uncertain-timed-set-ends-a-later-count`). Its timer has no stamp, so nothing shows that it is from level 2. No fix was tried.
+An uncertain `SET … EX` did the same, and was [fixed later](uncertain-write-ended-a-later-count.md).

@@ -12,4 +12,12 @@
 
 **Cost.** A write to a key in doubt, and its pipeline, wait until 1.8 s after the uncertain one was sent. An answer that came by timeout is later than that already. One that would then have too little time to cross a long path gets `TRYAGAIN` at once, or it would end uncertain too.
 
-**Left.** A write on a connection with `IFLOST` is still stamped ahead, if its floor is from a lost connection or another node.
+## Under `IFLOST`
+
+Such a connection did not wait for the floors in its token, since a call that was cancelled in the wait raised them again.
+
+**Fix.** It waits too. The Go client lets a cancelled call linger for that long, so it gets its answer. A client of 0.4.0 cannot, so a session that may have given up in one wait is spared the next, and is stamped ahead as before.
+
+**Tests.** `TestAWriteUnderIfLostWaitsForTheFloorThatItsTokenBrought` was an expected failure. `TestACallThatIsCancelledBehindAFloorRaisesNoOther` fails without the longer lingering. `TestASessionThatMayHaveGivenUpInThatWaitIsNotHeldAgain` covers the old client.
+
+**Cost.** After a lost connection, writes to its keys wait up to 1.8 s, the retry included. In `clients/go-deadline-never-writes-again`, a pause of 1 s now stops a hurried app for 2.0 s.

@@ -17,10 +17,9 @@ A `SET` below the floor can replace increments that a pinned counter has counted
 
 **Cost.** A base takes 8 bytes more while it is being worked on. The host's best of three runs on 2 million keys went from 2.03 to 1.99 µs for a `SET`, and from 2.18 to 2.07 for an `INCR`. The worst `SET` went from 2.36 to 3.62, on a shared machine. Only pinned keys are larger in the store and the feed. Adopting a conflict in another island can raise a pinned key's version with no change of value.
 
-**Left.** `TestNoWriteUndoesItsSessionsNextInAMerge` expects the first and the third to fail.
-- An uncertain write that makes a collection beats a later increment of the missing key, which goes to the history.
+**Left.**
 - If an uncertain write that gives a collection's key another type loses to a later write of a member, the old members are still gone.
-- An uncertain command on a consumer group can beat a later one on that group.
 - If another app writes a stream after the floor, the deleted stream keeps the uncertain entry.
 
 **Since then.** [Timers have stamps](../bugs/uncertain-expire-ended-later-members.md), and a pin [says whose the doubt is](../bugs/renewal-after-a-script-undid-a-delete.md).
+Pins also protect [counts](../bugs/uncertain-write-ended-a-later-count.md) and [groups](../bugs/uncertain-group-command-undid-a-later-one.md).

@@ -75,3 +75,7 @@ Bugs planted one at a time, over 100 storms each:
 | Dismissals ignored | 31 |
 | Fences ignored for plain writes | 0; `TestARequestThatWasSettledAsNotSavedNeverRuns` covers it |
 | A node counts as present though the host lacks its tail | 0; `TestANodeIsAbsentUntilItHasTheFenceAndTheHostHasItsTail` covers it |
+
+## An outcome while one node is off
+
+One node cannot form an island, so a trial let `NOT_SAVED` go without its word. `TestARetryWaitsForTheStandbyOfALaterEpoch` and `TestAQuestionJustAfterADeathDoesNotStopTheRetry` then failed. The absent node may be a standby with the write on its disk, and `NOT_SAVED` also stops the retry. Two absent nodes may be an island that has run it, and look the same as two that are off. The answer stays `UNKNOWN`.

@@ -76,7 +76,7 @@ A stock is empty, and sites a and b are split. An app sends `ATOLL.ONCE id ATOLL
 
 The nodes of a get the same bytes in runs 1 and 3, and those of b in runs 2 and 3. So no rule keeps both promises.
 
-Giving up the first would keep the second. Every put under an ID would go to a share of one fixed holder, and move on from there by a grant. That was not built. The Go client gives each put an ID, so a cut-off site could not use a bed that it had freed, and one dead keeper would stop that everywhere. That client never resends to another island.
+Giving up the first would keep the second. Every put under an ID would go to a share of one fixed holder, and move on from there by a grant. A trial did that for every put. The case then held, with 12 takes of 12. But three tests failed: a cut-off site got `NOSHARE` for what it had just put, and no put reached its own site's share. It was not kept, since it only trades one promise for the other. The Go client gives each put an ID, so a cut-off site could not use a bed that it had freed, and one dead keeper would stop that everywhere. That client never resends to another island.
 
 ## A replaced folder
 

@@ -84,4 +84,6 @@ After both changes, 280 unused seeds passed. Of their 8.2 million reads 66% were
 **Cost.** A range also names other keys' records. So a key with one `MSET` before a missing backlog and one after it counts as ahead of that backlog, unless the keeper has its list of keys.
 After a restart in a cut merge, such a key is refused beside others, and named by a backup, until the heal or a `SET`.
 
-**Left.** A value that disk format 5 saved has only its one tie. If a cache's own keepers are all off for over 2 s, their records are across a split, and its `SET` is the other island's own write.
+**Left.** A value that disk format 5 saved has only its one tie. Release 0.4.0 rewrote those with no mark, so any value may be one. A trial tied every value to all its key's past. Two tests then failed, since a cut-off site could not read keys together that it had set itself. It was not kept.
+
+If a cache's own keepers are all off for over 2 s, their records are across a split, and its `SET` is the other island's own write.

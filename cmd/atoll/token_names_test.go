@@ -27,7 +27,7 @@ func TestATokenOwesNothingToAGivenSecret(t *testing.T) {
 		text := user{t, n.Options().Addr}.ask("ATOLL.SESSION IFLOST")
 		token, name, err := session.Parse([]byte(text))
 		meshtest.Must(t, err)
-		if checked, _ := token.Checked([]string{implied.ID()}, 0); name != implied.Token() && checked.Seal != 0 {
+		if checked, _ := token.Checked([]string{implied.ID()}, 0, 0); name != implied.Token() && checked.Seal != 0 {
 			t.Errorf("the secret gives the seal of %s", text)
 		}
 		return name

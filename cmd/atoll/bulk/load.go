@@ -109,7 +109,7 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 					}
 					return false
 				}
-				return kindOf(r) == kind && !groups.has(r)
+				return kindOf(r) == kind && !groups.has(r) && !s.destroyed.has(r)
 			}
 			err = inOrder(ctx, loadsInFlight, s.batches(wanted, mostOf[kind], opts.PerSecond, window), write, count)
 		}

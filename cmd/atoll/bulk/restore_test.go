@@ -210,10 +210,18 @@ func TestAnOverwriteListsTheMembersThatAreSavedWhileItRuns(t *testing.T) {
 
 // A group that is made at 0 in a new stream has no round, like all those of release 0.4.
 func TestARestoreMakesNoLiveGroupSkipEntries(t *testing.T) {
+	t.Run("the file has the group", func(t *testing.T) { restoreOverALiveGroup(t, bulk.Keep, "XLEN @") })
+	for _, existing := range []bulk.Policy{bulk.Keep, bulk.Archive, bulk.Discard} {
+		t.Run(fmt.Sprint("it was destroyed, in mode ", existing), func(t *testing.T) { restoreOverALiveGroup(t, existing, "XGROUP DESTROY @ g") })
+	}
+}
+
+func restoreOverALiveGroup(t *testing.T, existing bulk.Policy, beforeExport string) {
 	r := newRestorer(t)
 	r.do("old", "XADD @ * f v")
 	r.do("old", "XGROUP CREATE @ g 0")
 	r.do("old", "XREADGROUP GROUP g c NOACK STREAMS @ >")
+	r.do("old", beforeExport)
 	var file bytes.Buffer
 	_, err := bulk.Export(t.Context(), r.client, r.prefix, sheet.NewWriter(&file, sheet.JSONL), func(int) {})
 	meshtest.Must(t, err)
@@ -221,7 +229,7 @@ func TestARestoreMakesNoLiveGroupSkipEntries(t *testing.T) {
 	meshtest.Must(t, err)
 	defer spool.Close()
 	r.do(r.prefix+"old", "XGROUP CREATE @ g 0 MKSTREAM")
-	_, err = spool.Load(t.Context(), r.client, bulk.LoadOptions{Existing: bulk.Keep, Progress: func(int) {}})
+	_, err = spool.Load(t.Context(), r.client, bulk.LoadOptions{Existing: existing, Progress: func(int) {}})
 	if got := r.do(r.prefix+"old", "XREADGROUP GROUP g c STREAMS @ >"); err != nil || got == nil {
 		t.Errorf("the group gave %v, %v", got, err)
 	}

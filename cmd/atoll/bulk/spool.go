@@ -26,6 +26,7 @@ type Spool struct {
 	collected bool  // some is a member's
 	users     []backup.Record
 	graphs    graphs
+	destroyed destroyed
 	file      *os.File
 }
 
@@ -46,7 +47,7 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, met := &Spool{file: file, graphs: graphs{}}, collections{}
+	s, met := &Spool{file: file, graphs: graphs{}, destroyed: destroyed{}}, collections{}
 	w, err := backup.NewWriter(file)
 	if err == nil {
 		err = fill(func(r backup.Record) error {
@@ -57,6 +58,7 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 			s.add(r, met)
 			s.Records++
 			s.graphs.note(r)
+			s.destroyed.note(r)
 			s.timed, s.stocked = s.timed || !r.ExpiresAt.IsZero(), s.stocked || r.Shares != nil
 			s.collected = s.collected || r.Member.Type != ""
 			return w.Write(r)

@@ -12,6 +12,7 @@ import (
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
+	"atoll/internal/island/order"
 )
 
 // A command with BLOCK that finds nothing stays at the front of its queue, and runs again each time that one of its keys changes.
@@ -62,7 +63,7 @@ func (c *conn) replyOrBlock(k *call) bool {
 		return false
 	}
 	// A reader waits out a merge. It is told before its time only if the node cannot serve it, or the wait would skip entries.
-	if c.attempt.blocks && k.is(read) && bytes.HasPrefix(c.out.Buf[c.attempt.start:], []byte("-STALE")) && c.server.backend.Serving(c.now) && c.holdsToken() {
+	if c.attempt.blocks && awaitsMerge(k, c.out.Buf[c.attempt.start:]) && c.server.backend.Serving(c.now) && c.holdsToken() {
 		r, _ := stream.ParseReading(k.args)
 		refusal := string(bytes.TrimSpace(c.out.Buf[c.attempt.start+1:]))
 		if !slices.ContainsFunc(r.IDs, movesWithTheEnd) && !strings.Contains(refusal, phrase.NoKeeper) {
@@ -72,6 +73,14 @@ func (c *conn) replyOrBlock(k *call) bool {
 		}
 	}
 	return c.blocking == nil || !c.goesOnWaiting(k)
+}
+
+// awaitsMerge reports whether a reply is a refusal that the end of a merge may lift.
+func awaitsMerge(k *call, reply []byte) bool {
+	if k.is(read) {
+		return bytes.HasPrefix(reply, []byte("-STALE"))
+	}
+	return k.cmd != waitingCommand && (bytes.HasPrefix(reply, []byte("-TRYAGAIN "+order.Unmerged)) || bytes.HasPrefix(reply, []byte("-TRYAGAIN "+order.OnItsWay)))
 }
 
 func movesWithTheEnd(id []byte) bool { return named(id, "$", "+") }

@@ -22,6 +22,16 @@ func TestABlockedReaderWaitsOutAGapButNotAStaleNode(t *testing.T) {
 	c.script("XREAD BLOCK 0 STREAMS log 0", "-STALE...")
 }
 
+func TestABlockedConsumerWaitsOutAMerge(t *testing.T) {
+	const next = "XREADGROUP GROUP g ann BLOCK 700 STREAMS log >"
+	for _, reason := range []string{order.Unmerged, order.OnItsWay} {
+		f := start(t, Config{Timeout: 200 * time.Millisecond})
+		f.upgraded.Store(true)
+		f.expiry.Reason, f.stalled, f.early = reason, true, 100*time.Millisecond
+		within(t, 700*time.Millisecond, 10*time.Second, func() { f.dial().script(next, "-TRYAGAIN...") })
+	}
+}
+
 func TestABlockedReaderThatLeavesIsForgotten(t *testing.T) {
 	f := start(t, Config{})
 	c := f.dial()

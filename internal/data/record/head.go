@@ -165,6 +165,9 @@ func (h *Head) MayUnlist(earlier *Head) bool {
 // Cleared reports whether the key is known to have been deleted, or to have expired.
 func (h *Head) Cleared() bool { return len(h.deleted)+len(h.expired) > 0 }
 
+// Past is all the records that h has seen, also those whose rows it hides.
+func (h *Head) Past() frontier.Frontier { return h.seen }
+
 // Within reports whether f has all the writes that made h.
 func (h *Head) Within(f frontier.Frontier) bool { return f.Covers(h.seen) }
 

@@ -49,10 +49,15 @@ func (g *group) beginRound(cause ...any) {
 
 // group is nil if there is none of that name.
 func (s *stream) group(name string) *group {
-	fields, ok := s.fields(groupRow+name, 4)
-	if !ok {
-		return nil
+	if fields, ok := s.fields(groupRow+name, groupFields); ok {
+		return groupFrom(name, fields)
 	}
+	return nil
+}
+
+const groupFields = 4
+
+func groupFrom(name string, fields []string) *group {
 	id := func(i int) ID { return ID{number(fields[i][:len(fields[i])/2]), number(fields[i][len(fields[i])/2:])} }
 	generation, rounds := "", fields[3:]
 	if len(rounds) > 1 && strings.HasPrefix(rounds[0], generationMark) {
@@ -133,7 +138,7 @@ func (s *stream) move(g *group, to ID) {
 }
 
 // undelivered yields a group's new entries, in order, twice each as giveSome wants them.
-func (s *stream) undelivered(g *group) iter.Seq2[ID, ID] {
+func (s *stream) undelivered(g *group, withWaiting bool) iter.Seq2[ID, ID] {
 	return func(yield func(ID, ID) bool) {
 		var next []ID // of each run, the least last
 		goOn := func(at ID) {
@@ -143,7 +148,9 @@ func (s *stream) undelivered(g *group) iter.Seq2[ID, ID] {
 			}
 		}
 		for id := range s.firsts {
-			goOn(s.placeIn(g, id.tag()))
+			if withWaiting || !s.isBarred(s.graph().byTag[id.tag()]) {
+				goOn(s.placeIn(g, id.tag()))
+			}
 		}
 		for len(next) > 0 {
 			id := next[len(next)-1]
@@ -155,6 +162,23 @@ func (s *stream) undelivered(g *group) iter.Seq2[ID, ID] {
 	}
 }
 
+// mayMiss is what a group needs before it can pass on to new entries, or say that it has none. An app whose node
+// has more of the stream than the host must not find its own entries missing.
+func (s *stream) mayMiss(g *group) Lack {
+	if !s.AppHasMore {
+		return NoRows
+	}
+	for id := range s.firsts {
+		if _, more := first(s.inRun(later(s.placeIn(g, id.tag()), s.reach(s.graph().byTag[id.tag()])))); more {
+			return NeededRows
+		}
+	}
+	if !s.Sampled {
+		return NewestRow
+	}
+	return NoRows
+}
+
 const inReading = " in XREADGROUP with GROUP option"
 
 func (r *Reading) deliverNew(s *stream) {
@@ -163,7 +187,11 @@ func (r *Reading) deliverNew(s *stream) {
 	if g == nil {
 		return
 	}
-	given := s.giveSome(s.undelivered(g), r.count, r.costOfEach(s))
+	lack := s.mayMiss(g)
+	given := s.giveSome(s.undelivered(g, lack == NoRows), r.count, r.costOfEach(s))
+	if len(given) == 0 {
+		s.lacks(max(s.Lacks, lack))
+	}
 	if s.see(g, r.consumer, len(given) > 0 && !r.noAck); len(given) == 0 {
 		return
 	}

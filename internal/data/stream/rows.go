@@ -60,6 +60,14 @@ func RunOf(t record.Type, name []byte) (score float64, isEntry bool) {
 
 func isEntryName[T []byte | string](name T) bool { return len(name) == nameBytes && name[0] <= '9' }
 
+// Newest names the entry with the greatest ID.
+func Newest(index Index) (name string, ok bool) {
+	for name := range index.DownFrom(lastID.name()) {
+		return name, isEntryName(name)
+	}
+	return "", false
+}
+
 // Rows is one stream, as a keeper or a host has it.
 type Rows struct {
 	Index
@@ -87,6 +95,8 @@ type Rows struct {
 	Log        uint64                          // names the host's
 	Seed       uint64                          // differs for each command in the mesh
 	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups
+	AppHasMore bool                            // if it is Behind: the app's own node has some of those rows
+	Sampled    bool                            // if it is Behind: it has the newest entry, whatever it lacks before that
 	Loose      bool                            // its graph may have forked
 	Coming     func(name string) bool          // if it is Behind: the merge may change that row
 
@@ -126,6 +136,7 @@ type Lack uint8
 const (
 	NoRows     Lack = iota
 	UsefulRows      // its outcome is allowed, but would be better with them
+	NewestRow       // it must be taken back, and run again once the stream is Sampled
 	NeededRows      // it must be taken back. So must any command that does not say otherwise
 )
 
@@ -180,11 +191,15 @@ func (s *stream) has(name string) bool {
 	return ok
 }
 
-// fields gives at least so many, since a file may have brought any value.
 func (s *stream) fields(name string, least int) (fields []string, ok bool) {
 	value, ok := s.get(name)
-	fields = strings.Split(string(value), " ")
-	return append(fields, make([]string, max(least-len(fields), 0))...), ok
+	return fieldsOf(string(value), least), ok
+}
+
+// fieldsOf gives at least so many, since a file may have brought any value.
+func fieldsOf(value string, least int) []string {
+	fields := strings.Split(value, " ")
+	return append(fields, make([]string, max(least-len(fields), 0))...)
 }
 
 func (s *stream) put(name string, fields ...string) { s.putAs(record.ByWeight, name, fields...) }

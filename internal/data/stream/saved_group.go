@@ -5,6 +5,7 @@ import "strings"
 // A SavedGroup is what a backup's row says of a consumer group.
 type SavedGroup struct {
 	Name string
+	Rows string // the prefix of its generation's
 	last ID
 }
 
@@ -14,8 +15,16 @@ func SavedGroupOf(row, value string) (SavedGroup, bool) {
 	if !ok {
 		return SavedGroup{}, false
 	}
-	last, _, _ := strings.Cut(value, " ")
-	return SavedGroup{name, ID{number(last[:len(last)/2]), number(last[len(last)/2:])}}, true
+	g := groupFrom(name, fieldsOf(value, groupFields))
+	return SavedGroup{name, g.rows, g.last}, true
+}
+
+// GenerationOf gives the prefix that a row shares with the rest of its generation, and whether it is the one that closes them.
+func GenerationOf(row string) (rows string, closes bool) {
+	if group, generation, ok := splitRow(row); ok {
+		rows = rowsOf(group, generation)
+	}
+	return rows, rows != "" && row == rows+closedRow
 }
 
 // IsPast reports whether the group had got further than an ID, as XINFO gives it.

@@ -283,8 +283,9 @@ func likelyFetch(steps []step, state record.State) int {
 }
 
 // completeRow is step.complete for a row that its request could not name. No roster has one that the other side has removed.
+// A write must also see a row that the head has hidden, or the two would pass for rivals.
 func (s *sequencer) completeRow(st *step, head *record.Head) {
-	if coming, _ := s.lacked(record.Owner(st.op.Key), head); len(coming) > 0 {
+	if coming, _ := s.lackedOf(record.Owner(st.op.Key), head.Past()); len(coming) > 0 {
 		var known bool
 		if st.carried, known = s.Scout.State(s.now, st.op.Key, coming); !known {
 			s.await(st.op.Key)

@@ -75,9 +75,13 @@ func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (r
 	outcome := command(o)
 	// An empty stream stays. And the head is tied only by other keys: a reader copes with any part of a stream.
 	o.added, o.event, o.step.op.Several = true, outcome.Event-record.EntryAdded, st.op.Several
-	if outcome.Lacks == stream.NeededRows {
+	switch outcome.Lacks {
+	case stream.NeededRows:
 		s.needWhole(st.op.Key, o.state)
-	} else if outcome.Lacks == stream.UsefulRows {
+	case stream.NewestRow:
+		s.fetch(st.op.Key, o.state, briefFetch)
+		s.await(st.op.Key)
+	case stream.UsefulRows:
 		s.preferWhole(st.op.Key, o.state)
 	}
 	switch {
@@ -106,8 +110,11 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
 	rows.Behind, rows.Removable, rows.Earlier = w == merging, s.removable(key), s.streamGave
 	if rows.Loose = st.op.Kind == record.AddEntry && s.store.IsLoose(key); rows.Behind {
+		coming, _ := s.lacked(key, &head)
+		f := s.fetches.byKey[string(key)]
+		rows.AppHasMore = len(coming) > 0 && s.Level >= level.Rosters.Level && (st.completed == nil || !st.completed.All.Covers(coming))
+		rows.Sampled = f.hasSampled(coming) && (f.All || f.most == briefFetch)
 		rows.Coming = func(name string) bool {
-			coming, _ := s.lacked(key, &head)
 			return len(coming) == 0 || s.Scout.MayChange(record.AppendRowKey(nil, record.TypeStream, key, name), coming) // with none, the index lags
 		}
 		rows.Removed = func(name string) (removed, waits bool) {

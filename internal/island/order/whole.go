@@ -33,10 +33,14 @@ func (s *sequencer) wholeness(key []byte, head *record.Head) wholeness {
 
 // lacked is the records that a head names, and whose rows the host may be without.
 func (s *sequencer) lacked(key []byte, head *record.Head) (coming, away frontier.Frontier) {
-	if s.Lacks == nil || s.from(1).Covers(head.Live) {
+	return s.lackedOf(key, head.Live)
+}
+
+func (s *sequencer) lackedOf(key []byte, records frontier.Frontier) (coming, away frontier.Frontier) {
+	if s.Lacks == nil || s.from(1).Covers(records) {
 		return nil, nil
 	}
-	return s.Lacks(key, s.store.Needed(key, head.Live).Minus(s.from(1)))
+	return s.Lacks(key, s.store.Needed(key, records).Minus(s.from(1)))
 }
 
 // needWhole reports whether the host has all the rows of a key in some state. If not, the request waits for them, or is refused.

@@ -5,6 +5,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // A Roster lists the keys of some rows under a key. It has none of a removed member, and may have one twice.
 type Roster struct {
 	Rows  [][]byte
-	All   bool // if not, they are a sample of the members
+	All   bool // if not, they are a sample of the members, or a stream's newest entry
 	Bytes int  // of their keys and states
 }
 
@@ -46,7 +47,10 @@ func (s *Store) Roster(key []byte, records frontier.Frontier, most int) (r Roste
 		r.All = true
 		return r
 	}
-	if r, records = (Roster{}), nil; m.head.Type == record.TypeStream { // which stays even with no entry
+	if r, records = (Roster{}), nil; m.head.Type == record.TypeStream { // which stays even with no entry, so one will do
+		if name, ok := stream.Newest(&m.shown); ok {
+			add(record.AppendRowKey(nil, m.head.Type, key, name))
+		}
 		return r
 	}
 	for _, names := range []iter.Seq2[string, float64]{m.shown.From(""), m.shown.DownFrom("\xff")} {

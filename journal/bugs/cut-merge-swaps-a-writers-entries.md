@@ -1,0 +1,20 @@
+# A split that cuts a merge short can swap one writer's entries
+
+**Found by** a model-run tester of the core. 0.4.0 has it too. **It is open.**
+
+**How it shows.** A far app adds entry 2 in a split, and 3 under the common host, before the merge has brought 2. A second split follows. The host's side reads 3, and gets 2 only at the next heal.
+
+**Cause.** Entry 3 [waits](../decisions/streams.md) while 2 is on its way. Once 2 is out of reach, the host lets its readers go on.
+
+**Why no fix was built.** Let an app of the host's side add 4 after 3, before the cut. That side now has 3 and 4, and cannot get 2. Its reader can be given:
+
+| Answer | What it breaks |
+|---|---|
+| 3, 4 | The writer's order, as today |
+| 4 alone | The order of the island that saved both |
+| Nothing | The app's own write, for as long as the split lasts |
+| `STALE` | A cut-off site serves its own data |
+
+The only way round is never to save 3 before 2 has come, and the manual promises that `XADD` goes on in a merge. Today's answer loses nothing, and each reader still gets each entry once.
+
+**Test.** The open case `record/cut-merge-swaps-one-writers-entries`.

@@ -11,8 +11,8 @@ import (
 // nothing of the next, which starts from what is due at all the new keepers.
 // A stay also ends when a split from a keeper becomes real.
 
-// cutStays numbers each node's stays. A keeper's lasts as long as its disk, unless
-// its last read was through another when a split became real: it was then no better than a cache.
+// cutStays numbers each node's stays. A keeper's lasts as long as its disk, unless it was serving
+// through another as a real split began, or had read only so since: it was then no better than a cache.
 func (t *timeline) cutStays() {
 	borrows := make([]bool, len(t.last().places))
 	for e := 1; e < len(t.eras); e++ {
@@ -25,7 +25,7 @@ func (t *timeline) cutStays() {
 			}
 			if p.life != before.places[n].life || !p.keeps && changesKeepers(before, now, n) {
 				p.stay, p.newKeepers = p.stay+1, now.from
-			} else if (!p.keeps || borrows[n]) && t.losesKeepers(n, e) {
+			} else if (!p.keeps || borrows[n] || during(t.detours, n, p.since)) && t.losesKeepers(n, e) {
 				p.stay, borrows[n] = p.stay+1, false
 			}
 		}

@@ -63,6 +63,13 @@ var cacheCases = []storyCase{
 		s.each(get(pick(wrong, 33, 31.5), c, Preload))
 		s.end(2, 0)
 	}},
+	{"a keeper that is still serving through another is not taken to have had its 30 s", Fresh, func(s *story, wrong bool) {
+		s.islands(50, 0, 0, 1, 1)
+		s.islands(70, 0, 0, 0, 0)
+		s.Detours = [][]Span{c: {{at(5), at(pick(wrong, 51.0, 49))}}, d: {{at(5), at(51)}}}
+		s.each(set(10, a, 2), get(60, c, Preload))
+		s.end(2, 0)
+	}},
 	{"what it read from its own copy stays due", Fresh, func(s *story, wrong bool) {
 		s.detour(set(20, a, 2), get(30.5, c, 2))
 		s.Detours[c][0].To = at(pick(wrong, 31, 30.4))

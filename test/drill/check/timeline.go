@@ -236,9 +236,10 @@ func (t *timeline) noteAnswer(op *Op) {
 func (t *timeline) tookDetour(op *Op) bool { return endsIn(t.detours, op) }
 
 // endsIn reports whether an operation ends in one of its node's spans.
-func endsIn(spans [][]Span, op *Op) bool {
-	return int(op.Node) < len(spans) &&
-		slices.ContainsFunc(spans[op.Node], func(s Span) bool { return s.From <= op.End && op.End <= s.To })
+func endsIn(spans [][]Span, op *Op) bool { return during(spans, int(op.Node), op.End) }
+
+func during(spans [][]Span, node int, at time.Duration) bool {
+	return node < len(spans) && slices.ContainsFunc(spans[node], func(s Span) bool { return s.From <= at && at <= s.To })
 }
 
 func answered(op *Op) bool { return op.Outcome == OK || op.Outcome == Skipped }

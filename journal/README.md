@@ -14,6 +14,8 @@ An entry describes the code as it was when written, with the paths of that time.
 - [One rule for a link's rate](decisions/one-rate-rule.md)
 - [Sparing a very thin or idle path](decisions/sparing-a-path.md)
 - [A site that lost a thin link could not read its own collections](bugs/cut-site-refused-its-collections.md)
+- [A damaged keeper went back beside a stale one](bugs/damaged-keeper-went-back.md)
+- [An emptied collection existed until the heal](bugs/emptied-collection-existed-in-a-split.md)
 - [A node below its floor could not read what it had just set](bugs/floor-refused-keys-set-since.md)
 - [A Go client of 0.4.0 was refused after a doubt by a fast clock](bugs/old-go-client-dropped-its-seal.md)
 - [A stuck modem, a lossy radio and a rejoin by satellite](bugs/real-links.md)

@@ -8,7 +8,7 @@
 
 **Fix.** Every floor has a time. The keeper that checks one now waives it if each key of the command has been set or deleted over a second after that (`internal/role/cache/set_since.go`). That covers every kind of floor, on keepers and on caches. A crashed cache that has not met its lenders also increments a key that it has set since.
 
-**Why the answer is right.** All values in the floor lose to that `SET`, so the key has the value that it would have with them. Stamps that are ahead of the clock raise the time. Collections and histories get no such waiver, since a merge would add to them.
+**Why the answer is right.** All values in the floor lose to that `SET`, so the key has the value that it would have with them. Stamps that are ahead of the clock raise the time. Collections and histories get no such waiver, since a merge would add to them. `ATOLL.GET` gives the version, and nil for the count of conflicts.
 
 **Tests.** `TestANodeBelowItsFloorServesAKeyThatHasBeenSetSince` and `TestACrashedCacheCountsOnAValueThatItHasSetSince`.
 

@@ -51,4 +51,4 @@ A host's microseconds for one member of a million, with no merge, in two runs si
 ## Left
 
 - If a split cuts a merge short after a head has come, `ATOLL.GET` of that key is refused until the heal. `DEL` or `SET` of the key ends that.
-- In such a split, a removal of the last member in reach leaves the key in being. The host has the same head and rows whether or not the missing records added another member, and to call it empty would hide that member after the heal.
+- In such a split, a removal of the last member in reach left the key in being, which was [fixed later](../bugs/emptied-collection-existed-in-a-split.md).

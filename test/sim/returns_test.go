@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/role/cache"
+	"atoll/internal/storage/store"
 	"atoll/test/drill/scenario"
 )
 
@@ -116,6 +118,11 @@ func TestANodeBelowItsFloorServesAKeyThatHasBeenSetSince(t *testing.T) {
 		b.wantRead("b-4", "theirs", "1")
 		if sum := b.insist("b-4", addOne).Number; sum != 42 {
 			b.t.Errorf("the increment gave %d", sum)
+		}
+		var version cache.Answer
+		b.Machine("b-4").Read(&cache.Read{Keys: [][]byte{[]byte("n")}, Conflicts: true, Part: store.Part{Count: true, Guards: true}, Done: func(a cache.Answer) { version = a }})
+		if b.Run(100 * ms); len(version.Infos) == 0 || version.Infos[0].Version == "" || version.Infos[0].Err != cache.ErrHistoryUnknown {
+			b.t.Errorf("a read of its version gave %+v", version)
 		}
 		b.servesOnly("b-4", "k", "newer", 2*time.Second)
 		b.Do("{do: heal}")

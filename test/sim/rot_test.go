@@ -125,11 +125,16 @@ sites:
 		for _, id := range []string{"a-0", "a-2", "a-3"} {
 			b.Start(b.Machine(id), scenario.DiskKept)
 		}
-		b.awaitValues("beds", "12")
+		// The damaged node may have shown later values, so its own apps get only what is set anew.
+		b.await(10*time.Second, "beds is 12", func(other *Machine) bool { return other == m || slices.Equal(b.values(other, "beds"), []string{"12"}) })
+		b.Run(2 * time.Second)
+		b.set("a-0", "chairs", "5")
 		b.set("a-2", "cots", "3")
+		b.Run(time.Second)
+		b.wantRead("a-0", "cots", "3")
 		b.Quiet()
 		b.await(10*time.Second, "all have the same values", func(other *Machine) bool {
-			return other.Node.Store() != nil && m.Node.Store() != nil && fingerprint(other.Node.Store()) == fingerprint(m.Node.Store())
+			return fingerprint(other.Node.Kept()) == fingerprint(m.Node.Kept())
 		})
 		b.Mend()
 	})
@@ -172,5 +177,59 @@ func TestABadByteInEveryCheckpointLosesNothing(t *testing.T) {
 		}
 		b.Mend()
 		b.awaitValues("beds", "12")
+	})
+}
+
+// The host that mends the keeper was off during the write.
+func TestADamagedKeeperDoesNotGoBackBesideAStaleOne(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(b bench, m *Machine){
+		"a bad frame": func(b bench, m *Machine) { b.Rot(m, b.records["k"][1].in.Batch) },
+		"a lost log":  func(b bench, m *Machine) { b.LoseFile(m, slices.Max(m.files("log"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, fastTrio, withoutCheckpoints(), func(b bench) {
+				m := b.Machine("a-1")
+				b.Run(6 * time.Second)
+				b.set("a-0", "k", "old")
+				b.awaitValues("k", "old")
+				b.Kill(b.Machine("a-2"), false)
+				b.set("a-1", "k", "new")
+				b.set("a-1", "later", "1")
+				b.Run(3 * time.Second)
+				b.killAll(b.machines[:2]...)
+				m.noteDiskLost()
+				damage(b, m)
+				b.startAll(scenario.DiskKept, b.machines[1:]...)
+				b.servesOnly("a-1", "k", "new", 8*time.Second)
+				b.restartNow("a-1")
+				b.servesOnly("a-1", "k", "new", 6*time.Second)
+				b.set("a-1", "plain", "saved")
+				b.wantRead("a-1", "plain", "saved")
+				b.Start(b.Machine("a-0"), scenario.DiskKept)
+				b.awaitValues("k", "new")
+			})
+		})
+	}
+}
+
+func TestARecoveryEndsTheWaitOfDamagedKeepersForALostLeader(t *testing.T) {
+	unjudged(t, fastTrio, withoutCheckpoints(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("a-0", "k", "old")
+		b.awaitValues("k", "old")
+		b.killAll(b.machines...)
+		for _, m := range b.machines[1:] {
+			b.LoseFile(m, slices.Max(m.files("log")))
+		}
+		b.startAll(scenario.DiskKept, b.machines[1:]...)
+		b.Run(5 * time.Second)
+		b.recover(b.Machine("a-1"))
+		b.Run(8 * time.Second)
+		for _, id := range []string{"a-1", "a-2"} {
+			if !b.readable(id, "k") {
+				b.t.Error(id, "still refuses")
+			}
+		}
 	})
 }

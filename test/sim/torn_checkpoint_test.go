@@ -54,7 +54,10 @@ sites:
 		b.LoseFile(m, newestLog())
 		b.startAll(scenario.DiskKept, m, b.machines[2], b.machines[3])
 		b.Run(10 * time.Second)
-		for _, id := range []string{"a-0", "a-2"} {
+		if b.readable("a-0", "last") {
+			b.t.Error("a-0 gives a value from before those that its lost log had")
+		}
+		for _, id := range []string{"a-2", "a-3"} {
 			if got := b.partial(id, "first", "last"); len(got) != 2 || b.together(id, "last", "k") != nil || !b.readable(id, "last") {
 				b.t.Errorf("%s marks %q in a snapshot, reads the key with another, or not alone", id, got)
 			}

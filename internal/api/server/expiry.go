@@ -231,5 +231,5 @@ func (c *conn) writeDeadline(deadline int64, form timeForm) {
 // readsOverdue reports whether k would read a value from s whose deadline has come. It is then fetched,
 // as on a cache, since the node's loop has the host end such a value first.
 func (c *conn) readsOverdue(k *call, s *store.Store) bool {
-	return s.Timed() > 0 && k.is(read) && k.part().Snapshot == 0 && !k.cmd.whole && len(s.Overdue(k.cmd.keysOf(k.args), c.deadlineNow())) > 0
+	return s.MayHaveOverdue() && k.is(read) && k.part().Snapshot == 0 && !k.cmd.whole && len(s.Overdue(k.cmd.keysOf(k.args), c.deadlineNow())) > 0
 }

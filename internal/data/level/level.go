@@ -38,6 +38,7 @@ var (
 	RankedRuns  = Feature{"taking back all of an ID's second run", 2}
 	StrictFloor = Feature{"a strict floor", 2}
 	Traces      = Feature{"word of the rows and IDs that a site has saved over a thin link", 2}
+	Vacating    = Feature{"emptying a collection of which a split keeps some rows away", 2}
 	WholeRows   = Feature{"sending the changed rows of a collection over a thin link", 2}
 	Doubts      = Feature{"wide authors, and values that are pinned above a write in doubt", 2}
 	Sparing     = Feature{"keeping what a closed connection replaces", 2}

@@ -17,6 +17,7 @@ type extent struct {
 	tends                  frontier.Frontier // the write that a chore has added its rows to; see tended.go
 	adds                   frontier.Frontier // the last writes that may have added members, unless its own write did; see hollow.go
 	upgraded               bool              // it was written at feature level 2
+	vacated                bool              // see vacated.go
 
 	// revives says that the key has ended, or was deleted after a doubt, at feature level 2; see revival.go. Only then are there these two sets of expired records.
 	revives   bool
@@ -37,13 +38,17 @@ func MayBeHead(value []byte) bool {
 
 // The marks share a byte with the event.
 const (
+	isVacated  = 0x20
 	isUpgraded = 0x40
 	hasAdds    = 0x80
-	eventBits  = isUpgraded - 1
+	eventBits  = isVacated - 1
 )
 
 func (e *extent) encode() []byte {
 	b := append(append(make([]byte, 0, 32), headMark...), byte(e.event))
+	if e.vacated {
+		b[len(headMark)] |= isVacated
+	}
 	if e.upgraded {
 		b[len(headMark)] |= isUpgraded
 	}
@@ -68,7 +73,7 @@ func (a *base) extent() extent {
 	r := wire.NewReader(a.value)
 	r.Take(len(headMark))
 	marks := r.Byte()
-	e := extent{event: Event(marks&eventBits) % Events, upgraded: marks&isUpgraded != 0,
+	e := extent{event: Event(marks&eventBits) % Events, upgraded: marks&isUpgraded != 0, vacated: marks&isVacated != 0,
 		live: frontier.Read(r), deleted: frontier.Read(r), expired: frontier.Read(r), endedAt: r.Int(), deletedAt: r.Int()}
 	if marks&hasAdds != 0 {
 		e.adds = frontier.Read(r)
@@ -116,7 +121,7 @@ func (e *extent) expire(at int64) {
 
 func (e *extent) join(other extent) {
 	e.joinChores(other)
-	e.adds, e.upgraded = unionIfBoth(e.adds, other.adds), e.upgraded || other.upgraded
+	e.adds, e.upgraded, e.vacated = unionIfBoth(e.adds, other.adds), e.upgraded || other.upgraded, e.vacated || other.vacated
 	e.deleted, e.expired, e.endedAt = e.deleted.Union(other.deleted), e.expired.Union(other.expired), max(e.endedAt, other.endedAt)
 	e.live, e.deletedAt = e.live.Union(other.live).Minus(e.deleted), max(e.deletedAt, other.deletedAt)
 	if other.revives {

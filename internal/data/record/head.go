@@ -108,6 +108,8 @@ type Head struct {
 	Live   frontier.Frontier // the records whose rows it shows
 	// Contested says that a head or a row of the key may have lost a merge. The caller must also set it if the key may have a history.
 	Contested bool
+	// Vacated says that the key may have members though it does not exist; see vacated.go.
+	Vacated bool
 	// Leaves says that a chore may leave its own log's siblings; see chore.go. Only a host sets it.
 	Leaves bool
 
@@ -123,6 +125,7 @@ func (s State) Head() Head {
 	e := s.extentOf(winner)
 	h := Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired, deletedAt: e.deletedAt}
 	h.revives, h.predating, h.lapsed, h.retyped = e.revives, e.predating, e.lapsed, winner.base.pinned().retyped
+	h.Vacated = !h.Exists && s.Vacated()
 	h.Contested = h.LeastStamp(h.Type) != 0 || slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })
 	return h
 }
@@ -231,7 +234,7 @@ func (a *base) begin(t Type, e extent, empty bool) {
 // clear gives the records whose rows op deletes, by replacing a collection with next. A Del leaves a head that names them.
 func (s State) clear(op *Op, winner, next *Sibling) frontier.Frontier {
 	e := s.extended(winner.extent(), next.Dot)
-	if e.deleted, e.live = e.deleted.Union(e.live), nil; op.Kind != Set {
+	if e.deleted, e.live, e.vacated = e.deleted.Union(e.live), nil, false; op.Kind != Set {
 		next.life = nil
 		e.beatUpTo(min(op.Floor, next.base.stamp), op.Pins)
 		if next.base.begin(winner.base.kind, e, true); op.Pins && winner.base.kind == TypeStream {
@@ -268,7 +271,7 @@ func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, h
 	}
 	e = s.extended(e, w.Dot)
 	e.event, e.upgraded, w.Stamp = event, e.upgraded || op.Pins, max(w.Stamp, s.Stamp())
-	if op.OnlyRemoves && op.Pins && !empty {
+	if e.vacated = empty && winner.vacated(); op.OnlyRemoves && op.Pins && !empty {
 		e.adds = s.lastAdds()
 	}
 

@@ -65,6 +65,16 @@ func (x *excuses) forgetMet() {
 // Met reports whether this run has named all that a node held when it began.
 func (b *Barrier) Met(id string) bool { return !b.excuses.stranger(id) }
 
+// LastLeaders gives the host and the standby of each epoch that an earlier run ended in, unless this run has met one of them.
+func (b *Barrier) LastLeaders() (pairs [][]string) {
+	for _, e := range b.excuses.earlier {
+		if !e.unknown() {
+			pairs = append(pairs, []string{e.host, e.standby})
+		}
+	}
+	return pairs
+}
+
 // mayHaveOwed picks the records of the epochs that are left.
 func (x *excuses) mayHaveOwed(records frontier.Frontier) (owed frontier.Frontier) {
 	for _, e := range x.earlier {

@@ -8,6 +8,9 @@ import (
 // living is state, after logging the end of a value whose deadline has come. So no write builds on one.
 func (s *sequencer) living(st *step) record.State {
 	state := s.state(st)
+	if state.Vacated() {
+		state = s.unlessRefilled(st, state.Clone())
+	}
 	st.op.Freed = st.op.Cond == record.IfVersion && !state.Written() && s.freedSince(st.op.Key, st.op.Match)
 	if !record.Due(state.Deadline(), s.clock.Now) {
 		if state.HasHead() {

@@ -18,6 +18,9 @@ func (s *sequencer) replaceable(st *step) (_ record.State, keepsRows bool) {
 		return state, false
 	}
 	op := st.op
+	if s.refilled == s.builder.Next() && Blind(op) { // its app has been told that the key was gone
+		return state, true
+	}
 	if op.On(s.clock); !state.MayDropBeaten(&op) {
 		return state, false
 	}

@@ -109,13 +109,17 @@ func (s *sequencer) closeRows() {
 		o.state = s.logEmptied(&o.step, o.state)
 	}
 	empty := !o.added && s.emptied(o)
+	vacated := !o.added && !empty && s.vacates(o)
 	if s.isChore() && !empty && s.tendHead(o) {
 		return
 	}
 	s.doubt(op)
 	op.Absent, op.RestsOn, op.OnlyRemoves = s.absent(op, o.state), s.restsOn(op), !o.added
 	*op = op.Timed(s.clock)
-	next, hidden := o.state.WithRows(op, o.event.In(o.kind), empty, record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
+	next, hidden := o.state.WithRows(op, o.event.In(o.kind), empty || vacated, record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
+	if vacated {
+		next.Vacate()
+	}
 	s.add(op.Key, next, s.unaged(o.state, hidden))
 }
 

@@ -58,6 +58,7 @@ type sequencer struct {
 	streamGave  bool              // an earlier stream of the command being run has given entries
 	moved       int               // see moveRow
 	sizeBefore  int               // of the batch
+	refilled    frontier.Dot      // the entry after the last of unlessRefilled
 	firstDot    frontier.Dot      // of its entries
 
 	// Level is the mesh's. It must be set before the first request, and whenever it rises.
@@ -229,7 +230,7 @@ func (s *sequencer) prefetch() {
 func (s *sequencer) runAll(steps []step) bool {
 	defer s.endWork()
 	clear(s.results)
-	s.sawPart = nil
+	s.sawPart, s.refilled = nil, frontier.Dot{}
 	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
 	if len(steps) > record.MaxOps && !s.payFor(0, workSteps, len(steps)-record.MaxOps) {

@@ -23,7 +23,7 @@ func (f *Front) dueBy(now time.Duration, j *job) int64 {
 
 // overdueKeys is those of a read of keys. A snapshot's are old on purpose.
 func (f *Front) overdueKeys(now time.Duration, j *job) [][]byte {
-	if own := f.Replica.Store(); own.Timed() > 0 && j.part.Snapshot == 0 && !j.part.Take {
+	if own := f.Replica.Store(); own.MayHaveOverdue() && j.part.Snapshot == 0 && !j.part.Take {
 		return own.Overdue(j.keys, f.dueBy(now, j))
 	}
 	return nil

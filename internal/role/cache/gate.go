@@ -42,7 +42,7 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 		return f.endFirst(now, j, overdue)
 	case j.query != nil:
 		return f.listLocally(now, j, held)
-	case j.conflicts && !partial:
+	case j.conflicts && !partial && !j.belowFloor:
 		f.inspectLocally(now, j, held)
 	case found != nil:
 		f.finish(now, j, f.withFound(j, held, found), f.Replica.Seen(), partial)

@@ -31,19 +31,20 @@ type job struct {
 	arrived, deadline time.Duration
 	sentAt            time.Duration // to the source
 
-	keys      [][]byte
-	queries   []*collection.Query
-	atomic    bool
-	presence  bool
-	conflicts bool
-	putOff    bool // by a Step that had done its share of reading
-	follow    bool // on a link: it is no job, but the word of askToFollow
-	hostAsked bool // to end its overdue keys
-	sameMatch bool // on a link: its patterns are those of the last query for changes
-	part      store.Part
-	errand    *errand // on this node's own copy
-	query     *store.Query
-	wait      time.Duration
+	keys       [][]byte
+	queries    []*collection.Query
+	atomic     bool
+	presence   bool
+	conflicts  bool
+	belowFloor bool // of its source, since its keys have been set since
+	putOff     bool // by a Step that had done its share of reading
+	follow     bool // on a link: it is no job, but the word of askToFollow
+	hostAsked  bool // to end its overdue keys
+	sameMatch  bool // on a link: its patterns are those of the last query for changes
+	part       store.Part
+	errand     *errand // on this node's own copy
+	query      *store.Query
+	wait       time.Duration
 
 	// A read of history may be overtaken by later reads. It need only be as new as what had been shown when it came.
 	shown       frontier.Frontier

@@ -10,9 +10,9 @@ import (
 // to a later SET or DEL. A command on keys that have been set since then needs nothing from the floor.
 
 // setSince reports whether each key of j has a state whose value wins over all from before a time.
-// A collection never does, since it would keep their members, and nor does a history.
+// A collection never does, since it would keep their members. Nor does a history, but a read of a version can do without that.
 func (j *job) setSince(at int64, state func(key []byte) record.State) bool {
-	return len(j.keys) > 0 && !j.needsHistory() && !slices.ContainsFunc(j.keys, func(key []byte) bool {
+	return len(j.keys) > 0 && (!j.needsHistory() || j.part.Guards) && !slices.ContainsFunc(j.keys, func(key []byte) bool {
 		s := state(key)
 		return s.SetAt() <= at+floorWait.Milliseconds() || s.HasHead() || record.IsRow(key)
 	})

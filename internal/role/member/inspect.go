@@ -5,6 +5,7 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
+	"atoll/internal/storage/store"
 )
 
 // These let the simulator look inside a node. Only the loop may call them.
@@ -34,6 +35,9 @@ func (n *Node) Detouring() bool { return n.whole() && n.front.Remote() }
 
 // Copy is the records in the node's own store, whether or not it serves from them.
 func (n *Node) Copy() frontier.Frontier { return n.replica.Held() }
+
+// Kept is that store.
+func (n *Node) Kept() *store.Store { return n.replica.Store() }
 
 // Shown is the state behind the answer that Read has just given for a key, if the node still has it.
 func (n *Node) Shown(key []byte) (record.State, bool) {

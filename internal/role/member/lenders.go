@@ -62,13 +62,18 @@ func (n *Node) appendLoans(b []byte) []byte {
 	if l.saving = (loans{lenders: n.front.Lenders()}); len(l.saving.lenders) > 0 {
 		o := n.elector.Following()
 		l.saving.outposts, l.saving.leaders = n.awaitedOutposts(), []string{o.Epoch.Host, o.Standby}
-		if !slices.ContainsFunc(all, func(old loans) bool { return slices.Equal(old.append(nil), l.saving.append(nil)) }) {
-			all = append(slices.Clip(all), l.saving)
-		}
+		all = withLoans(all, l.saving)
 	}
 	l.saved.lenders = slices.DeleteFunc(slices.Clone(l.saved.lenders), func(id string) bool { return !slices.Contains(l.saving.lenders, id) })
 	l.savingLeads = n.front.FarLeads()
 	return wire.AppendList(b, all, loans.append)
+}
+
+func withLoans(all []loans, l loans) []loans {
+	if slices.ContainsFunc(all, func(old loans) bool { return slices.Equal(old.append(nil), l.append(nil)) }) {
+		return all
+	}
+	return append(slices.Clip(all), l)
 }
 
 func (l loans) append(b []byte) []byte {

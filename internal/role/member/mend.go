@@ -1,9 +1,11 @@
 package member
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/island/election"
+	"atoll/internal/role/cache"
 )
 
 // stepMend makes a copy whole in an island with no whole host, and ends the damage of one that is whole.
@@ -36,4 +38,28 @@ func (n *Node) savedStanding() election.Record {
 	record := n.standing.Record
 	record.Joined = record.Joined || n.meta.Joined && n.replica.Damaged()
 	return record
+}
+
+// inheritDamage binds a keeper's apps to what it may have shown before its copy was damaged. The host that mends it may lack that.
+// If its files cannot tell how far they went, it must meet another leader of its last epoch, as a cache does after a crash.
+func (n *Node) inheritDamage() {
+	if !n.meta.Joined {
+		return
+	}
+	lacked, all := n.replica.Lacked()
+	n.returns.damaged, n.returns.startedWith = lacked, n.replica.Held().Union(lacked)
+	n.front.Inherit(n.steppedAt, cache.Bequest{Records: lacked, Time: n.meta.clock.Time})
+	for _, leaders := range n.barrier.LastLeaders() {
+		if !all && !n.returns.copied { // a copy is the concern of its site; see noteReturns
+			n.lenders.unmet = withLoans(n.lenders.unmet, loans{leaders: slices.DeleteFunc(leaders, func(id string) bool { return id == n.cfg.ID })})
+		}
+	}
+}
+
+// dateDamage tells when the last run ended, once a host has set the clock.
+func (n *Node) dateDamage(now time.Duration) {
+	if r := &n.returns; len(r.damaged) > 0 && n.barrier.Proved() {
+		n.front.Inherit(now, cache.Bequest{Records: r.damaged, Time: n.clock.Now(now) - (now - n.lenders.startedAt).Milliseconds()})
+		r.damaged = nil
+	}
 }

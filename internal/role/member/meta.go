@@ -160,6 +160,7 @@ func parseMeta(data []byte) (meta, error) {
 
 // metaOfCopy keeps a copied folder from answering for its original, which may have gone on to save more.
 func (n *Node) metaOfCopy(data []byte) []byte {
+	n.returns.copied = true
 	m, err := parseMeta(data)
 	if err != nil || len(m.peers) == 0 || data[0] != metaVersion {
 		return data

@@ -31,7 +31,7 @@ func Recover(fs disk.FS, id string, meshSecret []byte, nonce uint32, log *slog.L
 				m.tokenNames = append(m.tokenNames, name)
 			}
 		}
-		m.Member, m.Joined, m.debt, m.bequest.Records = true, true, nil, nil
+		m.Member, m.Joined, m.debt, m.bequest.Records, m.returns = true, true, nil, nil, nil
 		r.SaveMeta(m.encode())
 		r.Mended()
 		r.AddParcel(0, replica.Parcel{Gives: frontier.Of(frontier.Range{Origin: recoveryMark<<32 | frontier.Origin(nonce), First: 1, Last: 1})})
@@ -72,6 +72,9 @@ func (n *Node) noticeRecovery(hostHolds frontier.Frontier) {
 		n.noticed, k.recoveries = n.noticed.Add(span), k.recoveries.Intersect(hostHolds).Add(span)
 		if n.front.Inherited().Records.HasRange(span) { // an earlier run has dealt with it
 			continue
+		}
+		if had := n.returns.startedWith; len(had) > 0 && !had.HasRange(span) { // whoever it waits for may be among the lost
+			n.lenders.unmet = nil
 		}
 		if lost := n.front.Seen().Union(n.front.Shown()).Minus(n.inReach()); len(lost) > 0 {
 			n.env.Log.Warn("the mesh was recovered without writes that this node has shown", "records", lost.Len())

@@ -18,6 +18,10 @@ import (
 type returns struct {
 	left    map[string]departure
 	savedAt time.Duration
+
+	// These are for inheritDamage.
+	damaged, startedWith frontier.Frontier
+	copied               bool
 }
 
 // A departure has all that a keeper of this site can have shown when it left the view.
@@ -85,6 +89,7 @@ func (n *Node) resumeReturns() {
 	n.lenders.unmet = wire.ReadList(r, readLoans)
 	n.lease.ResumeGaps(n.barrier, n.replica.Held(), frontier.Read(r))
 	n.front.ResumeRows(r)
+	n.inheritDamage()
 }
 
 // onBequest takes a neighbour's word of this node's last run. It may have served without that word, but must not go on.
@@ -98,6 +103,7 @@ func (n *Node) onBequest(now time.Duration, r *wire.Reader) error {
 
 // stepReturns gives the island what only this node has shown, and lets go of inherited records once no node that could bring them is absent.
 func (n *Node) stepReturns(now time.Duration) {
+	n.dateDamage(now)
 	steady := n.elector.Open() && now-n.followedAt >= steadyEpoch
 	if (steady || n.elector.Open() && n.front.OwesRows()) && !n.retiring {
 		n.front.Give(now)

@@ -35,6 +35,15 @@ func (r *Replica) Regained(askedAll bool) bool {
 	return (l.damage == bounded || l.damage == unsealed && askedAll) && r.Held().Covers(l.held)
 }
 
+// Lacked is what a damaged copy is known to have held, and has no more. Unless that is all, it may have held later records too.
+func (r *Replica) Lacked() (records frontier.Frontier, all bool) {
+	l := &r.files.ledger
+	if l.damage == undamaged {
+		return nil, true
+	}
+	return l.held.Minus(r.Held()), l.damage == bounded
+}
+
 // Mended says that the copy is whole, whatever it has lost.
 func (r *Replica) Mended() {
 	if f := &r.files; f.ledger.damage != undamaged {

@@ -23,6 +23,7 @@ type collections struct {
 	untidy    btree.Set[string] // the keys that have work for a Tidier
 	untidied  uint64            // counts the changes to those
 	anyUntidy atomic.Bool
+	refilled  atomic.Int64      // how many are
 	loose     btree.Set[string] // the streams that may have work for one; see streams.go
 	anyLoose  atomic.Bool
 	awaiting  awaiting
@@ -70,8 +71,11 @@ func (m *members) hiddenCount() (n int) {
 
 func (m *members) suspected() bool { return m != nil && m.extras != nil && m.suspects.Len() > 0 }
 
-// hollow reports whether the head claims members that it lacks, as when each of two islands has removed some.
-func (m *members) hollow() bool { return m.head.Exists && m.shown.Len() == 0 }
+// hollow reports whether the head claims members that it lacks, as when each of two islands has removed some. So is one that denies those it has.
+func (m *members) hollow() bool { return m.head.Exists && m.shown.Len() == 0 || m.refilled() }
+
+// refilled reports whether a merge has brought members of a collection that was emptied without them.
+func (m *members) refilled() bool { return m != nil && m.head.Vacated && m.shown.Len() > 0 }
 
 func (m *members) bytes() int64 {
 	size := membersBytes + int64(len(m.key)) + m.shown.Bytes()
@@ -106,8 +110,12 @@ func (s *Store) change(key []byte, edit func(m *members)) {
 		m = s.addMembers(key)
 	}
 	s.states.snapshots.saveMembers(m)
-	before, wasHollow := m.hiddenCount(), m.hollow()
-	edit(m)
+	before, wasHollow, wasRefilled := m.hiddenCount(), m.hollow(), m.refilled()
+	if edit(m); m.refilled() && !wasRefilled {
+		c.refilled.Add(1)
+	} else if wasRefilled && !m.refilled() {
+		c.refilled.Add(-1)
+	}
 	hidden := m.hiddenCount()
 	c.hidden += hidden - before
 	s.states.markersMade += uint64(max(hidden-before, 0)) // some wait for the floor to rise

@@ -91,10 +91,19 @@ func (s *Store) Deadline(key []byte) (deadline int64, exists bool) {
 	return deadline, exists
 }
 
-// Overdue lists those of some keys that still have a value though its deadline has come.
+// MayHaveOverdue takes no lock.
+func (s *Store) MayHaveOverdue() bool { return s.Timed() > 0 || s.collections.refilled.Load() > 0 }
+
+func (s *Store) isRefilled(key []byte) bool {
+	defer s.mu.read().RUnlock()
+	return s.collections.byKey[string(key)].refilled()
+}
+
+// Overdue lists those of some keys that a host must write before they are read: they still have a value though its deadline has come,
+// or do not exist though a merge has brought members.
 func (s *Store) Overdue(keys [][]byte, now int64) (overdue [][]byte) {
-	for i := 0; i < len(keys) && s.Timed() > 0; i++ {
-		if deadline, _ := s.Deadline(keys[i]); record.Due(deadline, now) {
+	for i := 0; i < len(keys) && s.MayHaveOverdue(); i++ {
+		if deadline, _ := s.Deadline(keys[i]); record.Due(deadline, now) || s.collections.refilled.Load() > 0 && s.isRefilled(keys[i]) {
 			overdue = append(overdue, keys[i])
 		}
 	}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/role/cache"
+)
+
+// exists is what a node's read says of a key, or "refused".
+func (b bench) exists(node, key string) string {
+	text := "refused"
+	b.Machine(node).Read(&cache.Read{Keys: [][]byte{[]byte(key)}, Presence: true, Done: func(a cache.Answer) {
+		if a.Refusal == "" {
+			text = map[bool]string{true: "yes", false: "no"}[a.Infos[0].Exists]
+		}
+	}})
+	b.RunUntil(commandLimit, func() bool { return text != "refused" })
+	return text
+}
+
+// Site a gets the head of each key, and none of what site b did to its rows.
+func TestACollectionThatIsEmptiedInACutMergeIsGoneUntilItsOtherMembersCome(t *testing.T) {
+	cases := []struct{ key, atB, inCut, later, want string }{
+		{"set", "SADD far", "", "", "far"},
+		{"timed", "SADD far; EXPIRE 900", "", "", "far"},
+		{"expired", "SADD far; EXPIRE 22", "", "", "missing"},
+		{"nothing left", "SADD far; SREM far", "", "", "missing"},
+		{"added to", "SADD far", "SADD near", "", "far near"},
+		{"deleted", "SADD far", "DEL", "", "far"},
+		{"replaced", "SADD far", "SET text", "", "text | far"},
+		{"added to there", "SADD far", "", "SADD later", "far later"},
+		{"deleted there", "SADD far", "", "DEL", "missing"},
+		{"replaced there", "SADD far", "", "SET text", "text"},
+	}
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.command("a-1", "hash", "HSET old 1")
+		for _, c := range cases {
+			b.command("a-1", c.key, "SADD old")
+		}
+		b.inMidMerge(func() {
+			b.command("b-1", "hash", "HSET far 2")
+			for _, c := range cases {
+				b.command("b-1", c.key, c.atB)
+			}
+		})
+		b.command("a-1", "hash", "HINCRBY old 1")
+		for _, c := range cases {
+			b.command("a-1", c.key, "SADD old")
+		}
+		b.cutMergeShort()
+		b.command("a-2", "hash", "HDEL old")
+		for _, c := range cases {
+			b.command("a-2", c.key, "SREM old")
+			if got := b.exists("a-2", c.key) + b.exists("a-1", c.key); got != "nono" {
+				b.t.Errorf("whether the emptied key %q exists: %s", c.key, got)
+			}
+			b.command("a-2", c.key, c.inCut)
+			b.command("b-1", c.key, c.later)
+		}
+		if b.runs("a-2", "EXISTS hash").Existed {
+			b.t.Error("the emptied hash exists for a transaction")
+		}
+		for _, o := range b.runAll("a-2", "SADD hash a", "INCR hash") {
+			if o.Fate != order.Refused {
+				b.t.Error("another type has hidden the fields that are away")
+			}
+		}
+		b.Run(6 * time.Second)
+		b.Do("{do: heal}")
+		emptied, far := b.Machine("a-1").Node.Copy(), b.Machine("b-1")
+		for end := b.now + 3*time.Second; b.now < end; b.Run(5 * ms) {
+			if !far.Node.Copy().Covers(emptied) {
+				end = b.now + time.Second
+			}
+			far.query(allOf(record.TypeSet, "set"), func(found *collection.Found) {
+				if len(found.Members) == 0 {
+					b.t.Fatal("site b has lost sight of its member")
+				}
+			})
+		}
+		b.awaitMerge()
+		for _, m := range b.machines {
+			for _, c := range append(cases, struct{ key, atB, inCut, later, want string }{key: "hash", want: "far=2"}) {
+				if got := b.contents(m, c.key); got != c.want {
+					b.t.Errorf("%s has %q for %q, not %q", m.ID, got, c.key, c.want)
+				}
+			}
+		}
+		if b.runs("a-1", "TTL timed").Number == 0 {
+			b.t.Error("the set has come back without its deadline")
+		}
+	})
+}

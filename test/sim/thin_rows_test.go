@@ -256,3 +256,61 @@ func TestACollectionThatIsEmptiedJustAfterAThinLinkFailsIsGone(t *testing.T) {
 		b.healFarSite()
 	})
 }
+
+// Each command follows a write to named members, and is sent until it is no longer refused.
+func (b bench) expectNoOldMembers(node string, lose func(named func())) {
+	b.runs("a-1", "ZADD leases 1 ana 9 bo; ZADD jobs 1 cancelled 2 wanted; HSET ward meals 1; SADD crew ana; SADD all ana")
+	b.Run(time.Second)
+	lose(func() {
+		b.runs(node, numbered(300, "SET position# 1", ";")) // so that its gifts take some rounds
+		b.runs(node, "ZADD leases 9 ana; ZREM jobs cancelled; HSET ward meals 50; SADD crew bo; SADD all bo")
+	})
+	open := []string{"ZREMRANGEBYSCORE leases 0 5", "ZPOPMIN jobs", "EVAL return(redis.call('HINCRBY',KEYS[1],'meals',1)) 1 ward", "SREM crew ana; EXISTS crew", "COPY all copied"}
+	for end := b.now + 10*time.Second; len(open) > 0; b.Run(20 * ms) {
+		if b.now > end {
+			b.t.Fatalf("%q are still refused", open)
+		}
+		var left []string
+		for i, o := range b.runAll(node, open...) {
+			if o.Fate == order.Refused {
+				left = append(left, open[i])
+			} else if strings.HasPrefix(open[i], "SREM") && o.Fate == order.Saved && !o.Results[len(o.Results)-1].Existed {
+				b.t.Error("the set is gone, though its app had added another member")
+			}
+		}
+		open = left
+	}
+	b.healFarSite()
+	for key, want := range map[string]string{"leases": "ana=9 bo=9", "jobs": "missing", "ward": "meals=51", "crew": "bo", "copied": "ana bo"} {
+		if got := b.contents(b.Machine("a-1"), key); got != want {
+			b.t.Errorf("%s is %q, not %q", key, got, want)
+		}
+	}
+}
+
+func TestNoCommandPicksItsMembersBeforeItsNodeHasGivenItsOwn(t *testing.T) {
+	t.Parallel()
+	for _, node := range farNodes {
+		t.Run(node, func(t *testing.T) {
+			onSeeds(t, thinSite, withFarCache(), func(b bench) {
+				b.Run(5 * time.Second)
+				b.expectNoOldMembers(node, func(named func()) {
+					b.cutFarSite(named)
+					b.RunUntil(electionLimit, func() bool { return b.Machine(node).Node.Status().Host == "b-0" })
+				})
+			})
+		})
+	}
+	t.Run("a cache that changes sides", func(t *testing.T) {
+		onSeeds(t, thinSite, withFarCache(), func(b bench) {
+			b.Run(5 * time.Second)
+			b.expectNoOldMembers("b-2", func(named func()) {
+				b.Do("{do: split, sides: [[a], [b]]}")
+				b.Run(5 * time.Second)
+				named()
+				b.Do("{do: split, sides: [[a, b-2], [rest]]}")
+				b.RunUntil(electionLimit, func() bool { return b.Machine("b-2").Node.Status().Host == "a-0" })
+			})
+		})
+	})
+}

@@ -72,8 +72,6 @@ type sequencer struct {
 	// Lacks gives those of some records that may have changed a key, and that the host is without: in the island, and out of it.
 	// It must be set if Scout is.
 	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
-	// Gifts, which may be nil, reports whether the host's own node is about to give it rows of a key that a split has put out of reach.
-	Gifts func(key []byte) bool
 	// Torn must be set before a request that reads several keys.
 	Torn Torn
 	// Warn, which may be nil, tells the neighbours that a long turn is coming.

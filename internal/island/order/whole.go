@@ -133,8 +133,6 @@ func (s *sequencer) isVacant(key []byte, state record.State, head *record.Head) 
 		if s.fetch(key, state, most) != nil {
 			s.await(key)
 		}
-	} else if o == undecided && !s.isChore() && s.Gifts != nil && s.Gifts(key) && !IsGift(&s.request[0].op) {
-		s.veto = record.Unmerged
 	}
 	return o == vacant
 }

@@ -364,6 +364,8 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 		return false
 	case f.mayGoBack(now, j):
 		return f.awaitLenders(now, j)
+	case f.lacksRows(j):
+		f.end(now, j, refusal(BelowFloor))
 	case f.source.Node == f.ID:
 		return f.serveLocally(now, j)
 	case f.source.Thin:

@@ -89,8 +89,8 @@ func (f *Front) Give(now time.Duration) {
 		slices.SortStableFunc(g.keys, headsFirst)
 	}
 	if len(g.keys) == 0 && !g.stuck {
-		if g.givenOf == nil && since == 0 {
-			g.givenOf, g.givenIn = lost, f.seen.Load().Minus(lost)
+		if !g.allGiven && since == 0 {
+			g.allGiven, g.givenOf, g.givenIn = true, lost, f.seen.Load().Minus(lost)
 		}
 		if f.Replica.Held().Covers(g.givenIn) {
 			f.noteRowsGiven()

@@ -25,6 +25,7 @@ const (
 type lostRows struct {
 	// A source that holds givenIn has all that the node remembers of givenOf.
 	givenOf, givenIn frontier.Frontier
+	allGiven         bool // since the keys were last listed
 
 	traced  []string // the collections whose traces have lost records, or had
 	probed  int      // so many of those, in this pass
@@ -43,7 +44,7 @@ func (f *Front) outOfReach() frontier.Frontier {
 // listTraces notes the collections whose traces have some records. It reports whether the next run can be told of them all.
 func (f *Front) listTraces(lost frontier.Frontier) bool {
 	g, size := &f.gifts, 0
-	g.lostRows = lostRows{pause: giftPause}
+	g.lostRows = lostRows{givenOf: g.givenOf, givenIn: g.givenIn, pause: giftPause}
 	for _, key := range f.served.traced() {
 		if t := f.served.trace([]byte(key)); record.TopicOf([]byte(key)) == record.NoTopic && len(t.records.Intersect(lost)) > 0 {
 			g.traced, size = append(g.traced, key), size+len(key)+traceBytes*len(t.records)

@@ -33,12 +33,8 @@ func (f *Front) mayLackRows(j *job, res *result) bool {
 		return false
 	}
 	var shown shownRows
-	has := res.held
-	if g := &f.gifts; has.Covers(g.givenIn) {
-		has = has.Union(g.givenOf)
-	}
 	for i, key := range j.keys {
-		if !has.Covers(f.servedState(key).Past().Intersect(*f.seen.Load())) {
+		if !res.held.Covers(f.rememberedRows(key, res.held)) {
 			return true
 		}
 		read := j.keys[i : i+1]

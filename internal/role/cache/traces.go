@@ -176,9 +176,29 @@ func (f *Front) rowFloor(j *job) (floor frontier.Frontier) {
 		if !record.IsRow(op.Key) && !usesOtherRows(op) || op.Kind == record.AddEntry && stream.OnlyAdds(op.Value) || order.IsGift(op) { // a new entry replaces none
 			continue
 		}
-		floor = union(floor, shown.of(&f.served, op.Key))
+		if floor = union(floor, shown.of(&f.served, op.Key)); !record.IsRow(op.Key) || op.Kind == record.Del { // which may end the collection
+			floor = union(floor, f.rememberedRows(record.Owner(op.Key), f.Held()))
+		}
 	}
 	return floor
+}
+
+// rememberedRows is the records that a source with held must hold, to have all the served rows of a key. A write carries only those that it names.
+func (f *Front) rememberedRows(key []byte, held frontier.Frontier) frontier.Frontier {
+	reading, _ := f.served.find(key)
+	if reading == nil {
+		return nil
+	}
+	live, g := liveIn(reading).Intersect(*f.seen.Load()), &f.gifts
+	if len(live.Intersect(g.givenOf)) > 0 && !held.Covers(live) {
+		return live.Minus(g.givenOf).Union(g.givenIn)
+	}
+	return live
+}
+
+// lacksRows reports whether a write needs rows that a split has taken. It is refused at once, since the gifts that may bring them would wait behind it.
+func (f *Front) lacksRows(j *job) bool {
+	return j.ops != nil && !f.Direct() && len(f.Barrier.OutOfIsland(f.rowFloor(j).Minus(f.Held()))) > 0
 }
 
 // shownRows looks up the trace of a collection once for a run of its rows.

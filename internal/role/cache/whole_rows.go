@@ -77,11 +77,6 @@ func (f *Front) OwesRows() bool {
 	return len(f.remembered) > 0 && len(f.Barrier.OutOfIsland(*f.seen.Load())) > 0
 }
 
-// RowsOnTheirWay reports whether the node is about to give its island more rows of a key.
-func (f *Front) RowsOnTheirWay(key []byte) bool {
-	return len(f.remembered[string(key)]) > 0 && !f.gifts.overdue(f.now)
-}
-
 // noteRowsGiven comes once the gifts are in the copy. It checks that for each key, since a host may have passed over one.
 func (f *Front) noteRowsGiven() {
 	if len(f.remembered) == 0 {

@@ -136,6 +136,33 @@ func (h history) allows(t topic, item string, groups []string) bool {
 	return len(grants) > 0
 }
 
+// grantsByName reports whether a command has a grant of its own that holds.
+func (h history) grantsByName(command string) bool {
+	return slices.ContainsFunc(h, func(e entry) bool { return e.rule == rule{commands, command, true} }) && h.allows(commands, command, nil)
+}
+
+// inOrder is what h's rules for commands come to, if one node makes them all for a new user.
+func (h history) inOrder() history {
+	rules := []rule{{topic: commands}}
+	for _, e := range h {
+		rules = append(rules, e.rule)
+	}
+	return history{}.with(rules, 0, 0)
+}
+
+// withPastFirst moves an entry, and all that its author had seen, to the front.
+func (h history) withPastFirst(last entry) history {
+	var past, rest history
+	for _, e := range h {
+		if last.clock.knows(e.clock) {
+			past = append(past, e)
+		} else {
+			rest = append(rest, e)
+		}
+	}
+	return append(past, rest...)
+}
+
 // allowed lists the items of a topic that it allows.
 func (h history) allowed(t topic) (items []string) {
 	for _, e := range h {

@@ -113,7 +113,7 @@ func (u *User) MayRun(command string) bool { return u.commands[command] != u.all
 // MayDoThrough reports whether u may do what a command does through another. A grant of that one by name
 // is enough, until a category of the first is revoked.
 func (u *User) MayDoThrough(command, through string, known Catalogue) bool {
-	return u.MayRun(command) || slices.Contains(u.history.allowed(commands), through) && u.history.allows(commands, through, known[command])
+	return u.MayRun(command) || u.history.grantsByName(through) && u.history.allows(commands, through, known[command])
 }
 
 // MayListen reports whether u may subscribe to a channel, or to a pattern, which must be one of its own.
@@ -179,14 +179,14 @@ func (u *User) ChannelRules() []string { return marked("&", u.Channels) }
 
 // CommandRules is KeyRules for commands. After a merge, no order of the rules may say what holds, so single commands follow them.
 func (u *User) CommandRules(known Catalogue) []string {
-	var rules []rule
 	implied := u.history.revocationsByName()
-	for _, e := range u.history {
-		if e.topic == commands && !slices.ContainsFunc(implied, e.equal) {
-			rules = append(rules, e.rule)
+	listed := slices.DeleteFunc(slices.Clone(u.history), func(e entry) bool { return e.topic != commands || slices.ContainsFunc(implied, e.equal) })
+	for _, grant := range slices.Clone(listed) { // it must stand before the revocations that it has not seen
+		if grant.grants && u.gainsThrough(grant.item, listed.inOrder(), known) {
+			listed = listed.withPastFirst(grant)
 		}
 	}
-	inOrder := history{}.with(append([]rule{{topic: commands}}, rules...), 0, 0)
+	inOrder := listed.inOrder()
 	var words []string
 	for _, e := range inOrder {
 		words = append(words, commandWord(e.item, e.grants))
@@ -195,12 +195,25 @@ func (u *User) CommandRules(known Catalogue) []string {
 		words = words[1:]
 	}
 	for _, name := range slices.Sorted(maps.Keys(known)) {
-		if inOrder.allows(commands, name, known[name]) != u.commands[name] {
-			inOrder = inOrder.with([]rule{{commands, name, u.commands[name]}}, 0, 0)
-			words = append(words, commandWord(name, u.commands[name]))
+		if may := u.commands[name] && !u.gainsThrough(name, inOrder, known); inOrder.allows(commands, name, known[name]) != may {
+			inOrder = inOrder.with([]rule{{commands, name, may}}, 0, 0)
+			words = append(words, commandWord(name, may))
 		}
 	}
 	return words
+}
+
+// gainsThrough reports whether other rules would let one of Atoll's own commands do more than it does for u.
+func (u *User) gainsThrough(own string, other history, known Catalogue) bool {
+	if !strings.HasPrefix(own, "atoll.") || !other.grantsByName(own) {
+		return false
+	}
+	for command, groups := range known {
+		if other.allows(commands, own, groups) && !u.MayDoThrough(command, own, known) {
+			return true
+		}
+	}
+	return false
 }
 
 func commandWord(item string, grants bool) string {

@@ -9,7 +9,7 @@ import (
 	"atoll/internal/data/phrase"
 )
 
-const onceCommand = "ATOLL.ONCE"
+const onceCommand, packedCommand = "ATOLL.ONCE", "ATOLL.EXEC"
 
 const (
 	// resendFor outlasts an election. After that, other nodes may know more.
@@ -31,6 +31,9 @@ const (
 )
 
 var kinds = map[string]kind{}
+
+// doMoreThanRead are retried as reads are, but must not be sent unasked.
+var doMoreThanRead = strings.Fields("CONFIG SCRIPT ATOLL.SNAPSHOT ATOLL.RELEASE ATOLL.OUTCOME ATOLL.FORGET ATOLL.CARRYOUT ATOLL.CARRYIN")
 
 func init() {
 	for kind, names := range map[kind]string{
@@ -147,6 +150,8 @@ func (k *call) answered(reply Reply) {
 		k.doubt(reply.Err)
 		k.stage = done
 	case k.stage == resending && refusesAttempt(reply.Err):
+	case k.stage == sending && k.once && !k.ownID && takesNoID(k.command, reply.Err):
+		k.reply.Err, k.once, k.id, k.kind = fmt.Errorf("%w: it was not sent again without an ID", ErrTryAgain), false, "", unknown
 	case !passing(reply.Err):
 		*k.reply, k.stage = reply, done
 	case k.stage != sending:
@@ -180,6 +185,11 @@ func (k *call) forgotten() bool { return k.once && k.stage != sending && since(k
 // It still takes effect at most once then, but is more likely to end as uncertain.
 func cannotKeepIDs(refusal error) bool {
 	return says(refusal, phrase.NoKeeper, phrase.NoMoreIDs, phrase.TooManyIDs)
+}
+
+// takesNoID reports a transaction that can only go without ATOLL.ONCE, such as one that only publishes. No script's error comes in this place.
+func takesNoID(command []any, refusal error) bool {
+	return refusal != nil && command[0] == packedCommand && says(refusal, phrase.NothingWritten, phrase.HoldsPublish)
 }
 
 func (k *call) settle(reply Reply) {

@@ -68,7 +68,11 @@ func TestCallsWithShortDeadlinesDoNotLeaveOrCrowdANodeThatIsOnlySlow(t *testing.
 }
 
 // A node holds the first read of a session that has seen nothing, until it has heard from its host.
-func TestCallsWithShortDeadlinesGetPastTheFirstRead(t *testing.T) {
+func TestCallsWithShortDeadlinesGetPastTheFirstRead(t *testing.T) { getPastTheFirstRead(t, false) }
+
+func TestCallsOfALimitedUserGetPastTheFirstRead(t *testing.T) { getPastTheFirstRead(t, true) }
+
+func getPastTheFirstRead(t *testing.T, limited bool) {
 	seen := string(session.Token{Process: 1, Elsewhere: frontier.Of(frontier.Range{Origin: 1, First: 1, Last: 1})}.Text(1))
 	far := listen(t, func(conn net.Conn) {
 		token := string(session.Token{Process: 1}.Text(1))
@@ -83,6 +87,9 @@ func TestCallsWithShortDeadlinesGetPastTheFirstRead(t *testing.T) {
 					token = seen
 				}
 				reply = token
+			} else if limited && command[1] != "k" {
+				_, _ = io.WriteString(conn, "-NOPERM No permissions to access a key\r\n")
+				continue
 			} else if token != seen {
 				time.Sleep(shortTimeout / 2)
 				token = seen

@@ -38,7 +38,22 @@ func (c *Client) Do(ctx context.Context, command ...any) (any, error) {
 // Each is retried by itself, so they may take effect in any order. Once one has
 // run out of retries, those not yet sent fail with ErrTryAgain or ErrStale.
 func (c *Client) DoMany(ctx context.Context, commands ...[]any) []Reply {
-	return c.doMany(ctx, commands, c.opts.OnceForSets)
+	var replies []Reply
+	for len(commands) > 0 {
+		next := slices.IndexFunc(commands, c.blocksLong)
+		switch {
+		case next < 0 && replies == nil:
+			return c.doMany(ctx, commands, c.opts.OnceForSets)
+		case next < 0:
+			next = len(commands)
+			fallthrough
+		case next > 0:
+			replies, commands = append(replies, c.doMany(ctx, commands[:next], c.opts.OnceForSets)...), commands[next:]
+		default:
+			replies, commands = append(replies, c.block(ctx, commands[0])), commands[1:]
+		}
+	}
+	return replies
 }
 
 func (c *Client) doMany(ctx context.Context, commands [][]any, onceForSets bool) []Reply {
@@ -163,7 +178,9 @@ func (c *Client) attempt(ctx context.Context, until time.Time, calls []*call, cn
 			k.giveUp(stopped)
 		}
 		if before.once && !k.once {
-			c.noIDsAt.Store(new(time.Now()))
+			if k.kind == before.kind { // else no island keeps an ID for this one
+				c.noIDsAt.Store(new(time.Now()))
+			}
 		} else if k.stage == before.stage {
 			stuck = true
 			refused = refused || !k.harmless()
@@ -179,7 +196,7 @@ func (c *Client) attempt(ctx context.Context, until time.Time, calls []*call, cn
 	switch {
 	case stopped != nil:
 		if replies == nil {
-			c.probe(s)
+			c.probe(s, calls[0])
 		}
 	case replies == nil:
 		c.closeIdle(s)

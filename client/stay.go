@@ -2,9 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"atoll/internal/api/written"
 )
 
 // A stay is the client's time with one node. The session learns only from the present
@@ -144,14 +149,20 @@ func (c *Client) scout(ctx context.Context, until time.Time, s *stay, command []
 // probe judges a node for a call that was stopped before its answer. Calls with short deadlines would
 // otherwise never see it fall silent, or refuse what it has held. It reads in the background. Only a session that has
 // seen nothing learns from it: its first read waits for the host, and might never end within those deadlines.
-func (c *Client) probe(s *stay) {
+func (c *Client) probe(s *stay, stopped *call) {
 	first := c.session.blank()
 	if len(c.opts.Addrs) == 1 && !first || s.probed.Swap(true) {
 		return
 	}
+	own := likeIt(stopped) // now, since the app may change its arguments
 	go func() {
 		command, began := []any{"EXISTS", "atoll:probe"}, time.Now()
-		switch reply, answered := c.try(s, s.index, command, first); {
+		reply, answered := c.try(s, s.index, command, first)
+		if errors.Is(reply.Err, ErrForbidden) && own != nil {
+			command, began = own, time.Now()
+			reply, answered = c.try(s, s.index, command, first)
+		}
+		switch {
 		case s.present.Err() != nil:
 		case !answered:
 			c.moveOn(s, time.Since(began) >= c.opts.ReplyTimeout)
@@ -161,6 +172,25 @@ func (c *Client) probe(s *stay) {
 		sleep(s.present, c.life, c.opts.ReplyTimeout/3)
 		s.probed.Store(false)
 	}()
+}
+
+// likeIt is a read that the user of a call may well have the right to, or nil.
+func likeIt(k *call) (command []any) {
+	words := wordsOf(k.command)
+	if k.kind != read {
+		if keys, _, _ := written.Keys(words); len(keys) > 0 {
+			return []any{"EXISTS", keys[0]}
+		}
+		return nil
+	}
+	if slices.Contains(doMoreThanRead, strings.ToUpper(string(words[0]))) {
+		return nil
+	}
+	command = []any{string(words[0])}
+	for _, word := range words[1:] {
+		command = append(command, word)
+	}
+	return command
 }
 
 // try sends a harmless command to a node, unless s ends first. The session can learn only from the node of s.

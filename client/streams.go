@@ -77,7 +77,7 @@ func (c *Client) Follow(ctx context.Context, key, after string) iter.Seq2[Stream
 			if after == "$" {
 				after, err = c.endOf(ctx, key)
 			} else {
-				entries, err = c.nextEntries(ctx, key, after, "COUNT", followPage, "BLOCK", 1+c.opts.ReplyTimeout.Milliseconds()/4)
+				entries, err = c.nextEntries(ctx, key, after, "COUNT", followPage, "BLOCK", c.blockTurn())
 			}
 			if err != nil && (!awaitsMerge(err) || c.stopped(ctx) != nil) {
 				yield(StreamEntry{}, err)

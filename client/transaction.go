@@ -8,11 +8,12 @@ import (
 
 // Transact runs commands as one write, which takes effect at most once, and returns a reply for each.
 // As in Redis, a command that fails, such as an increment of text, does not undo the others.
+// A PUBLISH goes at most once. If the write was saved but its first answer was lost, that one's reply is an error.
 func (c *Client) Transact(ctx context.Context, commands ...[]any) ([]Reply, error) {
 	if len(commands) == 0 {
 		return nil, nil
 	}
-	packed := []any{"ATOLL.EXEC"}
+	packed := []any{packedCommand}
 	for _, command := range commands {
 		packed = append(append(packed, len(command)), command...)
 	}

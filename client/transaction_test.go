@@ -29,3 +29,18 @@ func TestAScriptGivesItsReplyOrItsError(t *testing.T) {
 		is(t, "6")(c.Get(ctx, p+"a"))
 	})
 }
+
+func TestATransactionPublishes(t *testing.T) {
+	onEachRole(t, func(t *testing.T, c *client.Client, p string) {
+		var heard []string
+		for m, err := range c.Subscribe(t.Context(), p) {
+			if must(t, err); m.Subscribed {
+				is(t, []client.Reply{{Value: "OK"}, {Value: int64(1)}})(c.Transact(t.Context(), []any{"SET", p, 1}, []any{"PUBLISH", p, "with a write"}))
+				is(t, []client.Reply{{Value: int64(1)}})(c.Transact(t.Context(), []any{"PUBLISH", p, "alone"}))
+			} else if heard = append(heard, m.Payload); len(heard) == 2 {
+				break
+			}
+		}
+		is(t, []string{"with a write", "alone"})(heard, nil)
+	})
+}

@@ -496,6 +496,14 @@ By the name of the file.
 - [A recovered mesh took absent writes for lost ones](bugs/recovery-wrote-off-absent-writes.md)
 - [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
 - [Publishers stalled a node with many subscribers or patterns](bugs/publishers-stalled-their-subscribers-node.md)
+- [One write that could never run got its pipeline refused](bugs/one-bad-write-refused-its-pipeline.md)
+- [A node forgot loaded scripts, and a transaction could not load one](bugs/loaded-scripts-were-forgotten.md)
+- [A blocked `XREAD` ended if its key had another type for a moment](bugs/blocked-reader-ended-by-another-type.md)
+- [Pipelined transactions lost their messages, and the Go client's could hold none](bugs/publishing-transactions-lost-messages.md)
+- [A refused `WATCH` spoiled a pooled connection's next transaction](bugs/refused-watch-spoiled-a-pooled-connection.md)
+- [A pipeline that read its own writes ran out of time](bugs/pipeline-that-read-its-writes-was-refused.md)
+- [The Go client left a healthy node, and stayed on one that could not serve it](bugs/go-client-left-or-kept-the-wrong-node.md)
+- [A restored user regained a right that a merge had denied](bugs/restored-user-regained-a-revoked-right.md)
 - [A remembered password beat the environment's](bugs/remembered-password-beat-the-environment.md)
 - [A removed member came back in a merge](bugs/removed-member-returned-in-a-merge.md)
 - [A `RENAME` lost a saved member of a set](bugs/rename-after-doubt.md)

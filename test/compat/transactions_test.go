@@ -13,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"atoll/internal/api/lua"
 	"atoll/internal/api/resp"
 	"atoll/test/drill/meshtest"
 )
@@ -177,6 +178,22 @@ func TestAUsersRightsHoldInsideATransaction(t *testing.T) {
 					t.Errorf("%s gave %q", line, got)
 				}
 			}
+		}
+	})
+}
+
+func TestATransactionLoadsScriptsAsInValkey(t *testing.T) {
+	compareOnEach(t, func(t *testing.T, connect func() pair, prefix string) {
+		both := connect()
+		for i, line := range []string{
+			"MULTI; SCRIPT LOAD source; EVALSHA name 1 ~n; SCRIPT EXISTS name; EXEC; EVALSHA name 1 ~n",
+			"MULTI; SCRIPT LOAD source; EXEC; EVALSHA name 1 ~n",
+			"MULTI; GET ~n; SCRIPT LOAD source; EXEC; EVALSHA name 1 ~n",
+			"MULTI; SCRIPT LOAD source; DISCARD; SCRIPT EXISTS name",
+			"WATCH ~n; INCR ~n; MULTI; SCRIPT LOAD source; EXEC; SCRIPT EXISTS name",
+		} {
+			source := fmt.Sprintf("return(redis.call('INCR',KEYS[1]))--%d%x", i, prefix)
+			both.agreeTogether(sentences(strings.NewReplacer("source", source, "name", lua.NameOf([]byte(source))).Replace(line), prefix)...)
 		}
 	})
 }

@@ -24,6 +24,8 @@ type blocking struct {
 	changed bool // since that began
 	stale   bool // a notice may stand for several writes
 	usedAt  time.Duration
+	// grown is changed, for a change that may have brought entries. grew is that, as the present try began.
+	grown, grew bool
 
 	cmd            *command // of the call, or nil if none waits
 	until, retryAt time.Duration
@@ -81,6 +83,13 @@ func awaitsMerge(k *call, reply []byte) bool {
 		return bytes.HasPrefix(reply, []byte("-STALE"))
 	}
 	return k.cmd != waitingCommand && (bytes.HasPrefix(reply, []byte("-TRYAGAIN "+order.Unmerged)) || bytes.HasPrefix(reply, []byte("-TRYAGAIN "+order.OnItsWay)))
+}
+
+// waitsOutAnotherType reports whether a reader goes on waiting, though one of its keys holds another type now.
+// As in Redis, it is told of that at its first try, and if another of its streams may have entries for it.
+func (c *conn) waitsOutAnotherType() bool {
+	b := c.blocking
+	return c.attempt.blocks && b != nil && b.cmd != nil && (len(b.keys) == 1 || !b.grew)
 }
 
 func movesWithTheEnd(id []byte) bool { return named(id, "$", "+") }
@@ -159,6 +168,7 @@ func (c *conn) waitIsOver(k *call) bool {
 		return true
 	}
 	if b.changed || c.now >= b.retryAt {
+		b.grew, b.grown = b.grown || !b.changed, false
 		b.changed, k.cmd, k.queued, c.unstarted = false, b.cmd, c.now, true
 	} else if due := min(b.until, b.retryAt); due < math.MaxInt64 {
 		c.timer = due
@@ -175,12 +185,13 @@ func (c *conn) noteChanges() {
 	}
 	for u := b.watcher.Next(); u != nil; u = b.watcher.Next() {
 		b.changed = b.changed || b.stale || u.Event != record.GroupUsed // or idle consumers would keep waking each other
+		b.grown = b.grown || b.stale || u.Kind != watch.Changed || u.Event >= record.EntryAdded || u.Event == record.WasTimed || u.Event == record.WasPersisted
 		if b.stale = u.Kind == watch.Stale || b.stale && u.Kind == watch.Changed; u.Kind == watch.Ended {
 			b.watcher, b.keys = c.server.hub.Notices(c.sock.wake), nil
 		}
 	}
 	if !b.heard && b.watcher.InForce() {
-		b.heard, b.changed = true, true
+		b.heard, b.changed, b.grown = true, true, true
 	}
 	if b.cmd == nil {
 		b.changed = b.changed && len(c.queue) > 0 // a first try may be under way

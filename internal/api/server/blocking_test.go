@@ -86,3 +86,13 @@ func TestABlockedReaderIsToldThatNoKeeperIsInReach(t *testing.T) {
 	}()
 	within(t, 0, 5*time.Second, func() { f.dial().script("XREAD BLOCK 6000 STREAMS log 0", "-STALE...") })
 }
+
+func TestABlockedReaderWaitsOutAnotherType(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	c.send("PING", "XREAD BLOCK 500 STREAMS log 0")
+	c.expect("+PONG")
+	f.dial().script("SET log text", "+OK")
+	c.expect("[]")
+	c.script("XREAD BLOCK 500 STREAMS log 0", "-WRONGTYPE...")
+}

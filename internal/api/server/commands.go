@@ -39,6 +39,8 @@ type command struct {
 	blocks     bool // waits until it has something to give; see blocking
 	frames     bool // begins, ends or guards a transaction
 	asksInside bool // a transaction that publishes
+	holdsBack  bool // a transaction that later commands wait for, as for a barrier
+	rides      bool // a read that has gone with the writes; see ride
 	beforeKeys int  // so many of the arguments up to lastKey are no keys
 	summary    string
 	parts      []queued                                                      // of an ATOLL.EXEC

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 )
@@ -26,6 +27,7 @@ type cursors struct {
 type shelf[K comparable] struct {
 	young, old map[K]string
 	bytes      int // of young
+	room       int // for each half; 0 for shelfBytes
 }
 
 func (c *cursors) give(key string) uint64 {
@@ -49,7 +51,7 @@ func (c *cursors) take(cursor uint64) (key string, ok bool) {
 }
 
 func (s *shelf[K]) put(name K, text string) {
-	if s.young == nil || s.bytes >= shelfBytes {
+	if s.young == nil || s.bytes >= cmp.Or(s.room, shelfBytes) {
 		s.old, s.young, s.bytes = s.young, map[K]string{}, 0
 	}
 	s.young[name] = text

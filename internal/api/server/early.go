@@ -28,12 +28,16 @@ func (c *conn) awaitsRead(ops []record.Op) bool {
 		return false
 	}
 	c.hurried = true
-	c.scout()
-	c.collect()
-	for c.readThrough < min(c.scouted, c.passed) && c.readEarly(&c.queue[c.readThrough]) {
-		c.readThrough++
+	for {
+		c.scout()
+		c.collect()
+		for c.readThrough < min(c.scouted, c.passed) && c.readEarly(&c.queue[c.readThrough]) {
+			c.readThrough++
+		}
+		if waits := c.readsKeyOf(ops); !waits || !c.ride() {
+			return waits
+		}
 	}
-	return c.readsKeyOf(ops)
 }
 
 func (c *conn) scout() {

@@ -23,10 +23,7 @@ func onceOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 		return nil, refusal
 	}
 	if cmd.kind != write || cmd.name == "atoll.once" || cmd.name == "atoll.outcome" {
-		return nil, "ERR ATOLL.ONCE takes a command that writes, and '" + cmd.name + "' is not one"
-	}
-	if cmd.asksInside {
-		return nil, "ERR ATOLL.ONCE cannot hold a PUBLISH, since a repeat would send it again"
+		return nil, "ERR ATOLL.ONCE " + phrase.NothingWritten + ", and '" + cmd.name + "' is not one"
 	}
 	inner, refusal := cmd.ops(nil, args[2:])
 	if refusal != "" {

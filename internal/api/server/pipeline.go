@@ -34,6 +34,8 @@ type pipeline struct {
 	unstarted    bool           // the front call can start, and has not
 	hurriedAt    time.Duration
 	firstRead    arrival
+	unanswered   unanswered
+	inside       []message    // of the call being answered
 	oneOp        [1]record.Op // scratch
 	argBytes     []byte       // room for the arguments of short reads
 	argLists     [][]byte     // the args of queued calls, used again once the queue is empty
@@ -52,6 +54,7 @@ type call struct {
 	picks    *picks       // of a read of members, likewise
 	found    *foundKeys
 	question *question    // once it is put to the broker
+	inside   []message    // of a transaction, once they are put to the broker
 	tx       *transaction // of MULTI, EXEC, and a call between them, whose place is then in first
 	user     *users.User  // as it was when a listing or a write began
 	window   *window      // of a scan, if its user may not see all
@@ -74,7 +77,8 @@ func (k *call) is(kind kind) bool { return k.refusal == "" && k.cmd.kind == kind
 // fences reports whether later commands must not start before k is answered.
 // A listing reads keys that it does not name, and what is read after a WATCH must be no older.
 func (k *call) fences() bool {
-	return k.is(barrier) || k.is(resume) && len(k.args) > 1 || k.is(read) && (k.cmd.query != nil || k.cmd.frames) || k.blocks()
+	return k.is(barrier) || k.is(resume) && len(k.args) > 1 || k.is(read) && (k.cmd.query != nil || k.cmd.frames) || k.blocks() ||
+		k.refusal == "" && k.cmd.holdsBack
 }
 
 var keySeed = maphash.MakeSeed()
@@ -177,7 +181,7 @@ func (c *conn) advance() {
 // that change that state are barriers, so none is left before k.
 func (c *conn) permit(k *call) {
 	switch c.followRoster(); {
-	case k.refusal != "" || k.flight != nil || k.question != nil:
+	case k.refusal != "" || k.flight != nil || k.question != nil || k.inside != nil:
 	case k.tx != nil:
 		c.permitQueued(k)
 	default:
@@ -192,7 +196,7 @@ func (c *conn) pass(k *call) bool {
 	c.permit(k)
 	switch {
 	case k.is(write):
-		return k.flight == nil && !c.awaitsJudgement(k) && len(c.parked) == 0 && c.start(k) && !k.blocks()
+		return k.flight == nil && !c.awaitsJudgement(k) && len(c.parked) == 0 && c.start(k) && !k.fences()
 	case k.fences():
 		return false
 	case k.is(read):
@@ -262,6 +266,8 @@ func (c *conn) reply(k *call) bool {
 		c.refuse(k, k.refusal)
 	case k.cmd.asks != nil:
 		return c.answerQuestion(k)
+	case k.cmd.asksInside && k.cmd.kind != write:
+		return c.answerMessages(k)
 	case !c.authed && !k.cmd.open:
 		c.out.Error(errNoAuth)
 	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.now < c.floorAt), c.awaitsUsers(k):
@@ -324,9 +330,9 @@ func (c *conn) answer(k *call) bool {
 	c.noteIfSlow(k)
 	switch {
 	case k.cmd == nil:
-	case k.cmd.kind == write:
+	case k.cmd.kind == write && !k.cmd.rides:
 		c.tally.Count(meter.Write, c.now-k.arrived)
-	case k.cmd.kind == read || k.cmd.kind == peek:
+	case k.cmd.kind == read || k.cmd.kind == peek || k.cmd.rides:
 		c.tally.Count(meter.Read, c.now-k.arrived)
 	}
 	return true

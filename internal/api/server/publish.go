@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -88,7 +87,11 @@ func (s *Server) put(what pubsub.Question, deadline time.Duration, wake func()) 
 func (c *conn) askAhead() {
 	for ; c.questioned < c.passed; c.questioned++ {
 		switch k := &c.queue[c.questioned]; {
-		case k.is(write) && (k.flight == nil || !k.flight.landed.Load()), k.refusal == "" && k.cmd.asksInside:
+		case k.is(write) && (k.flight == nil || !k.flight.landed.Load()):
+			return
+		case k.is(write):
+			c.askInside(k)
+		case k.refusal == "" && k.cmd.asksInside && !c.startMessages(k):
 			return
 		case k.is(plain) && k.cmd.asks != nil && !c.startQuestion(k):
 			return
@@ -98,10 +101,7 @@ func (c *conn) askAhead() {
 
 // startQuestion puts k to the broker, or refuses it, or reports false if it must wait. Once it is put, only the broker may refuse it.
 func (c *conn) startQuestion(k *call) bool {
-	if c.permit(k); !c.authed {
-		k.refusal = errNoAuth
-	}
-	if k.refusal != "" || c.awaitsUsers(k) {
+	if !c.mayAsk(k) {
 		return k.refusal != ""
 	}
 	var what pubsub.Question
@@ -109,6 +109,14 @@ func (c *conn) startQuestion(k *call) bool {
 		k.question = c.server.put(what, k.arrived+c.server.hold, c.sock.wake)
 	}
 	return true
+}
+
+// mayAsk reports false if k is refused, or must wait.
+func (c *conn) mayAsk(k *call) bool {
+	if c.permit(k); !c.authed {
+		k.refusal = errNoAuth
+	}
+	return k.refusal == "" && !c.awaitsUsers(k)
 }
 
 // answerQuestion reports false while the call at the front must wait.
@@ -124,30 +132,6 @@ func (c *conn) answerQuestion(k *call) bool {
 		c.wordAnswer(k)
 	}
 	return true
-}
-
-// askAndWait is for the questions in a transaction, whose writes have just been saved.
-func (c *conn) askAndWait(tx *transaction) {
-	if !tx.asks {
-		return
-	}
-	c.sock.leave()
-	arrived := c.now
-	if i := slices.IndexFunc(c.queue, func(k call) bool { return k.cmd != nil }); i >= 0 {
-		arrived = c.queue[i].arrived
-	}
-	var open sync.WaitGroup
-	for i := range tx.commands {
-		if q := &tx.commands[i]; q.cmd.asks != nil {
-			var what pubsub.Question
-			if what, q.refusal = q.cmd.asks(q.args); q.refusal == "" {
-				open.Add(1)
-				q.question = c.server.put(what, arrived+c.server.hold, open.Done)
-			}
-		}
-	}
-	open.Wait()
-	c.followRoster()
 }
 
 func (c *conn) wordAnswer(k *call) {

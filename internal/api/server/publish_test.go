@@ -29,7 +29,16 @@ func (b *heldBroker) run() {
 	b.Step(0, pubsub.Route{Open: true})
 }
 
-func (b *heldBroker) awaitCall() { (<-b.calls)(&b.Broker) }
+func (b *heldBroker) awaitCall(t *testing.T) {
+	t.Helper()
+	select {
+	case call := <-b.calls:
+		call(&b.Broker)
+	case <-time.After(5 * time.Second):
+		b.run() // or its connection would never end
+		t.Fatal("the broker got no call")
+	}
+}
 
 func (b *heldBroker) expectDelivered(t *testing.T, want int) {
 	t.Helper()
@@ -56,7 +65,7 @@ func TestAMessageThatTheBrokerHasIsNotRefusedAfterAPause(t *testing.T) {
 	f, b := startWithBroker(t)
 	c := f.dial()
 	c.send("PUBLISH alerts a")
-	b.awaitCall()
+	b.awaitCall(t)
 	f.doubtUsers()
 	f.server.each(func(c *conn) { c.sock.wake() })
 	time.Sleep(2 * f.server.hold)
@@ -70,7 +79,7 @@ func TestATransactionThatReadsAsAGapOpensIsNotRefusedOnceItHasPublished(t *testi
 	f.upgraded.Store(true)
 	c := f.dial()
 	c.send("MULTI", "MGET a b", "PUBLISH alerts a", "EXEC")
-	b.awaitCall()
+	b.awaitCall(t)
 	f.tears.Add(1)
 	b.run()
 	c.expect("+OK", "+QUEUED", "+QUEUED", "[[nil nil] :1]")
@@ -82,7 +91,7 @@ func TestARefusalInvitesNoResendOfAPipelineThatPublishes(t *testing.T) {
 	f.stall()
 	c := f.dial()
 	c.send("SET k 1", "PUBLISH alerts a")
-	b.awaitCall()
+	b.awaitCall(t)
 	b.run()
 	c.expect("-"+refusedInPart, ":1")
 }

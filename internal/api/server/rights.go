@@ -195,7 +195,9 @@ func refusalFor(u *users.User, cmd *command, args [][]byte) string {
 	case name == "atoll.carryout" && !u.ReadsAll(), name == "atoll.carryin" && !u.WritesAll():
 		return errNoKey
 	case cmd.listens:
-		if slices.ContainsFunc(args[1:], func(channel []byte) bool { return !u.MayListen(channel, isPattern(args[0])) }) {
+		if slices.ContainsFunc(args[1:], func(channel []byte) bool {
+			return string(channel) != statusChannel && !u.MayListen(channel, isPattern(args[0])) // any subscriber may know that its node is stale
+		}) {
 			return errNoChannel
 		}
 	case name == "publish" || name == "spublish":

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"sync"
 
 	"atoll/internal/api/lua"
 	"atoll/internal/data/record"
@@ -123,34 +122,6 @@ func unlimitedBinding(source string, unix int64, guessed bool) []byte {
 	return wire.AppendBool(wire.AppendInt(wire.AppendBytes(nil, source), unix), guessed)
 }
 
-// scripts has the sources that were used last. Those from EVAL cannot push out those from SCRIPT LOAD.
-type scripts struct {
-	mu                sync.Mutex
-	loaded, evaluated shelf[string]
-}
-
-func (s *scripts) get(name string) (source string, ok bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if source, ok = s.loaded.renew(name); !ok {
-		source, ok = s.evaluated.renew(name)
-	}
-	return source, ok
-}
-
-func (s *scripts) put(on *shelf[string], name, source string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	on.remove(name)
-	on.put(name, source)
-}
-
-func (s *scripts) flush() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.loaded, s.evaluated = shelf[string]{}, shelf[string]{}
-}
-
 // findScript takes in a source that is given, new and good.
 func (c *conn) findScript(name string, given []byte) (source, refusal string) {
 	s := &c.server.scripts
@@ -163,7 +134,7 @@ func (c *conn) findScript(name string, given []byte) (source, refusal string) {
 		c.sock.leave()
 	}
 	if _, refusal = compile(source); refusal == "" {
-		s.put(&s.evaluated, name, source)
+		s.remember(name, source)
 	}
 	return source, refusal
 }
@@ -182,8 +153,9 @@ func (c *conn) script(args [][]byte) {
 		name := lua.NameOf(rest[0])
 		if source, refusal := c.findScript(name, append([]byte{}, rest[0]...)); refusal != "" {
 			c.out.Error(refusal)
+		} else if !s.load(name, source) {
+			c.out.Error(fmt.Sprintf("ERR too many scripts: the limit for this node is %d bytes; SCRIPT FLUSH drops them all", s.room))
 		} else {
-			s.put(&s.loaded, name, source)
 			c.out.Text(name)
 		}
 	case named(sub, "exists") && len(rest) > 0:
@@ -198,7 +170,7 @@ func (c *conn) script(args [][]byte) {
 		} else {
 			c.out.Error(errNoScript)
 		}
-	case named(sub, "flush") && (len(rest) == 0 || len(rest) == 1 && named(rest[0], "sync", "async")):
+	case isScriptFlush(args):
 		s.flush()
 		c.out.Status("OK")
 	case named(sub, "flush"):

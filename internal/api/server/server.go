@@ -142,6 +142,7 @@ type Server struct {
 	resends       *guard.Resends
 	pulse         guard.Pulse
 	meter         meter.Meter
+	suspects      suspects
 
 	poller   *Poller
 	starting sync.Mutex   // see handOver
@@ -175,6 +176,7 @@ func New(cfg Config, backend Backend) (*Server, error) {
 		conns: map[int64]*conn{}, held: map[*conn]want{},
 	}
 	s.FollowUsers()
+	s.scripts.room = scriptRoom(cfg.Memory)
 	s.slow.micros.Store(defaultSlow.Microseconds())
 	s.slow.length.Store(defaultSlowLength)
 	s.resends = guard.NewResends(&s.pulse)

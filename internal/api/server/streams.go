@@ -127,7 +127,10 @@ func pickFollowed(c *conn, args [][]byte) (*collection.Query, string) {
 }
 
 func (c *conn) showFollowed(args [][]byte) {
-	if found := c.source.Inspect(nil).Found; c.sound(found) {
+	if found := c.source.Inspect(nil).Found; found.Status == collection.WrongType && c.waitsOutAnotherType() {
+		r, _ := stream.ParseReading(args)
+		c.foundNothing(&r, make([]stream.Reply, len(r.Keys)))
+	} else if c.sound(found) {
 		c.wordStreams(args, func(i int) []byte { return found.Members[i].Value })
 	}
 }

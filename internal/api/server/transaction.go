@@ -21,13 +21,16 @@ import (
 type transaction struct {
 	watched  map[string]string // each key's version
 	commands []queued
-	ops      []record.Op     // of the commands
-	keyBytes int             // of the ops
-	keys     map[uint64]bool // see countKeys
-	size     int             // bytes of arguments and versions
+	ops      []record.Op       // of the commands
+	keyBytes int               // of the ops
+	keys     map[uint64]bool   // see countKeys
+	size     int               // bytes of arguments and versions
+	scripts  *ownScripts       // nil unless it has a SCRIPT
+	refused  map[string]string // keys that count as watched only once they are named; see followWatch
 
 	writes, adds, asks bool
 	open               bool // MULTI has come
+	justWatched        bool
 	spoilt             bool // a command could not join it
 	permitted          int  // see permitQueued
 }
@@ -63,7 +66,7 @@ func (tx *transaction) weight() int {
 
 // add copies a command to the end of tx, unless that would take it past room bytes. c may be nil.
 func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refusal string) {
-	if cmd.kind != plain && cmd.kind != read && cmd.kind != write || cmd.query != nil || cmd.history != nil || cmd.pubsub || cmd.listens {
+	if cmd.kind != plain && cmd.kind != read && cmd.kind != write && cmd.name != "script" || cmd.query != nil || cmd.history != nil || cmd.pubsub || cmd.listens {
 		return errNotInTransaction
 	}
 	q, size := queued{cmd: cmd, args: make([][]byte, len(args)), first: len(tx.ops)}, tx.size
@@ -73,7 +76,9 @@ func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refu
 		if ops, q.refusal = cmd.ops(ops, q.args); q.refusal != "" {
 			ops = nil
 		}
-		refusal = checkKeys(ops)
+		if refusal = checkKeys(ops); tx.scripts != nil && !tx.scripts.supply(ops) {
+			ops, q.refusal = nil, errNoScript
+		}
 	} else if cmd.pick != nil {
 		if q.query, q.refusal = cmd.pick(c, q.args); q.refusal == "" && q.query.Snapshot != 0 {
 			return errNotInTransaction
@@ -101,7 +106,9 @@ func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refu
 		return c.server.backend.Level().Refusal(level.WideOps)
 	case refusal == "":
 		tx.commands, tx.ops, tx.size, tx.keyBytes = append(tx.commands, q), append(tx.ops, ops...), size, keyBytes
-		tx.asks = tx.asks || cmd.asks != nil
+		if tx.asks = tx.asks || cmd.asks != nil; cmd.name == "script" {
+			tx.scripts = tx.scripts.after(q.args)
+		}
 		tx.writes, tx.adds = tx.writes || cmd.kind == write && len(ops) > 0, tx.adds || cmd.adds && len(ops) > 0
 	}
 	return refusal
@@ -122,7 +129,7 @@ func (tx *transaction) countKeys(more []record.Op) int {
 
 // command gives the one command that runs tx, and its arguments: a read's keys, or all that a write's commands had.
 func (tx *transaction) command() (*command, [][]byte, *picks) {
-	cmd, args := &command{name: execCommand.name, asksInside: tx.asks, run: tx.read}, [][]byte{nil}
+	cmd, args := &command{name: execCommand.name, asksInside: tx.asks, holdsBack: tx.scripts != nil, run: tx.read}, [][]byte{nil}
 	// A read can be refused or repeated after it has run, and its messages could not be taken back.
 	if tx.writes || len(tx.watched) > 0 || tx.asks && len(tx.ops) > 0 {
 		for _, q := range tx.commands {
@@ -161,19 +168,23 @@ func (tx *transaction) request(ops []record.Op, _ [][]byte) ([]record.Op, string
 	return record.Group(append(ops, tx.ops...)), ""
 }
 
+// outdated reports whether a watched key has kept tx from running.
+func (tx *transaction) outdated(results []record.Result) bool {
+	return slices.ContainsFunc(results[:len(tx.watched)], func(r record.Result) bool { return r.Status == record.Outdated })
+}
+
 func (tx *transaction) answerSaved(c *conn, results []record.Result) {
-	watched := len(tx.watched)
-	if slices.ContainsFunc(results[:watched], func(r record.Result) bool { return r.Status == record.Outdated }) {
+	if tx.outdated(results) {
 		c.out.NullArray()
 		return
 	}
-	results = results[watched:]
+	results = results[len(tx.watched):]
 	tx.answerEach(c, func(q *queued) { q.answerSaved(c, tx.ops[q.first:q.end], results[q.first:q.end]) })
 }
 
 // answerEach words the whole reply. What the keys give is bounded before that, and the other commands share a bound here.
 func (tx *transaction) answerEach(c *conn, answer func(*queued)) {
-	c.askAndWait(tx)
+	c.takeMessages(tx)
 	c.out.Array(len(tx.commands))
 	room := order.MaxToldBytes
 	for i := range tx.commands {
@@ -270,8 +281,10 @@ func unpack(args [][]byte) (*command, string) {
 			return nil, refusal
 		}
 	}
-	if len(tx.ops) == 0 {
-		return &command{name: packedCommand.name, parts: tx.commands, asksInside: tx.asks, run: tx.read}, ""
+	cmd := &command{name: packedCommand.name, parts: tx.commands, asksInside: tx.asks, holdsBack: tx.scripts != nil}
+	if len(tx.ops) > 0 {
+		return tx.asWrite(cmd), ""
 	}
-	return tx.asWrite(&command{name: packedCommand.name, parts: tx.commands, asksInside: tx.asks}), ""
+	cmd.run = tx.read
+	return cmd, ""
 }

@@ -3,11 +3,9 @@ package server
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/internal/island/retry"
@@ -20,9 +18,6 @@ const (
 	errOverflow   = "ERR increment or decrement would overflow"
 	mayOrMayNot   = " the write may or may not take effect"
 )
-
-// requestOldBytes keeps one command's keys from making a request too large for the others, or slow.
-const requestOldBytes = 256 << 10
 
 // A flight is one request: writes of one connection that arrived together.
 type flight struct {
@@ -86,16 +81,8 @@ func (c *conn) readsKeyOf(ops []record.Op) bool {
 
 // board puts k's ops in the request being filled, or in a new one.
 func (c *conn) board(k *call, ops []record.Op) {
-	size, old, own := 0, 0, c.server.backend.Store()
-	queries := false // one may use up a request's limits
+	size := 0
 	for _, op := range ops {
-		if own != nil && len(c.queue) > 1 {
-			old += own.Size(op.Key)
-		}
-		if op.Kind.Edits() || op.Kind == record.Copy { // its record may be as large as any value, and 16 of those fit a batch
-			old += requestOldBytes / 16
-		}
-		queries = queries || op.Kind >= record.Select || op.Kind == record.Copy && own != nil && own.HasCollections()
 		size += len(op.Key) + len(op.Value) + len(op.Match)
 		if op.WantOld && size < order.MaxToldBytes { // its answer may be as large as any value
 			size += record.MaxValueBytes
@@ -104,9 +91,7 @@ func (c *conn) board(k *call, ops []record.Op) {
 		}
 	}
 	deadline := k.arrived + c.server.hold
-	// With no keeper, one write that needs its key's past refuses its whole request. So does one that makes a full store larger.
-	// A question may be put to the host more than once.
-	alone := own == nil || queries || ops[0].Kind == record.Ask || c.server.cfg.Tight != nil && c.server.cfg.Tight()
+	old, alone := c.keysHold(ops)
 	if f := c.filling; f != nil && (alone || f.request.Deadline != deadline ||
 		len(f.request.Ops)+len(ops) > requestOps || f.weight+size > c.requestLimit() || f.old+old > requestOldBytes) {
 		c.launch()
@@ -173,6 +158,9 @@ func (c *conn) answerWrite(k *call) bool {
 	if due := k.arrived + c.server.backstop; c.now < due && (!landed || c.awaitsFollowers(k)) {
 		c.wakeBy(due)
 		return false
+	} else if k.cmd.rides {
+		c.answerRider(k)
+		return true
 	} else if !landed {
 		c.doubtWrite(c.turnAt(c.now, ops), ops) // the loop may still be timing the request's own
 		if !f.givenUp {
@@ -181,6 +169,9 @@ func (c *conn) answerWrite(k *call) bool {
 		}
 		c.answerUncertain(k, "")
 		return true
+	}
+	if c.askInside(k); !k.toldInside() {
+		return false
 	}
 	c.noteTurn(k, &f.outcome)
 	switch outcome := &f.outcome; {
@@ -197,12 +188,14 @@ func (c *conn) answerWrite(k *call) bool {
 		if ops[0].Kind != record.Guard || outcome.Results[k.first].Verdict() == record.Ran {
 			c.receipt = receipt{outcome.Epoch, outcome.Host, outcome.Standby}
 		}
+		c.inside = k.inside
 		c.answerSaved(k, ops, outcome.Results[k.first:k.end])
-	case outcome.Fate == order.Refused && (outcome.Reason == order.Oversized || outcome.Reason == order.Overran || strings.HasPrefix(outcome.Reason, phrase.StoreFull)) && len(ops) == len(f.request.Ops):
-		c.fail(k, "ERR "+outcome.Reason)
-	case outcome.Fate == order.Refused && outcome.Reason == order.OnStock && len(ops) == len(f.request.Ops):
-		c.fail(k, "WRONGTYPE "+outcome.Reason)
+	case outcome.Fate == order.Refused && finalCode(outcome.Reason) != "" && len(ops) == len(f.request.Ops):
+		c.fail(k, finalCode(outcome.Reason)+outcome.Reason)
 	case outcome.Fate == order.Refused && ops[0].Kind != record.Ask:
+		if finalCode(outcome.Reason) != "" {
+			c.server.suspects.add(ops, c.now)
+		}
 		c.fail(k, "TRYAGAIN "+outcome.Reason)
 	default:
 		c.doubtWrite(f.request.Ops[0].Turn, ops)

@@ -1,0 +1,106 @@
+package server
+
+import (
+	"slices"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/island/pubsub"
+)
+
+// A transaction's messages go once it is saved, ahead of its turn as a bare PUBLISH does. Its reply waits for them.
+
+const errNotSentAgain = "ERR not sent: this ID has run before, and a message goes at most once"
+
+// A message is a transaction's question to the broker, or why that was not put.
+type message struct {
+	question *question
+	refusal  string
+}
+
+// parts are the commands of a transaction that publishes, or else nil.
+func (k *call) parts() []queued {
+	cmd := k.cmd
+	if cmd.name == "atoll.once" && k.isTransaction() {
+		cmd, _ = lookup(k.args[2:])
+	}
+	switch {
+	case !cmd.asksInside:
+		return nil
+	case k.tx != nil:
+		return k.tx.commands
+	}
+	return cmd.parts
+}
+
+// askInside puts the questions of a write whose request has ended, if it has run just now.
+func (c *conn) askInside(k *call) {
+	if k.inside != nil || !k.isTransaction() {
+		return
+	}
+	f, parts := k.flight, k.parts()
+	if k.inside = []message{}; parts == nil || f.outcome.Fate != order.Saved || f.reordered {
+		return
+	}
+	ops, results, refusal := f.request.Ops[k.first:k.end], f.outcome.Results[k.first:k.end], ""
+	switch {
+	case k.tx != nil && k.tx.outdated(results):
+		return
+	case ops[0].Kind == record.Guard && results[0].Verdict() != record.Ran:
+		refusal = errNotSentAgain
+	case c.withholds(k, ops):
+		refusal = errNoChannel
+	}
+	c.putMessages(k, parts, refusal)
+}
+
+func (c *conn) putMessages(k *call, parts []queued, refusal string) {
+	for i := range parts {
+		if q := &parts[i]; q.cmd.asks != nil {
+			what, own := q.cmd.asks(q.args)
+			if own == "" && (refusal != errNotSentAgain || what.Verb == pubsub.Publish) {
+				own = refusal
+			}
+			m := message{refusal: own}
+			if own == "" {
+				m.question = c.server.put(what, k.arrived+c.server.hold, c.sock.wake)
+			}
+			k.inside = append(k.inside, m)
+		}
+	}
+}
+
+// startMessages is startQuestion for a transaction that has no keys.
+func (c *conn) startMessages(k *call) bool {
+	if k.inside == nil && c.mayAsk(k) {
+		c.putMessages(k, k.parts(), "")
+	}
+	return k.inside != nil || k.refusal != ""
+}
+
+// answerMessages is answerQuestion for such a transaction.
+func (c *conn) answerMessages(k *call) bool {
+	if !c.startMessages(k) || !k.toldInside() {
+		return false
+	} else if k.refusal != "" {
+		c.refuse(k, k.refusal)
+	} else {
+		c.inside = k.inside
+		k.cmd.run(c, k.args)
+	}
+	return true
+}
+
+func (k *call) toldInside() bool {
+	return !slices.ContainsFunc(k.inside, func(m message) bool { return m.question != nil && !m.question.ended.Load() })
+}
+
+// takeMessages gives a transaction's commands what has become of their questions.
+func (c *conn) takeMessages(tx *transaction) {
+	for i := 0; tx.asks && i < len(tx.commands); i++ {
+		if q := &tx.commands[i]; q.cmd.asks != nil {
+			q.question, q.refusal, c.inside = c.inside[0].question, c.inside[0].refusal, c.inside[1:]
+		}
+	}
+	c.inside = nil
+}

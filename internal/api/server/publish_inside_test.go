@@ -1,0 +1,47 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+)
+
+func TestPipelinedTransactionsPublishInOneRoundTrip(t *testing.T) {
+	f, b := startWithBroker(t)
+	f.upgraded.Store(true)
+	c := f.dial()
+	var commands, wants []string
+	for i := range 3 {
+		commands = append(commands, "MULTI", "INCR n", "PUBLISH alerts a", "EXEC", "ATOLL.EXEC 3 PUBLISH alerts b")
+		wants = append(wants, "+OK", "+QUEUED", "+QUEUED", fmt.Sprintf("[:%d :1]", i+1), "[:1]")
+	}
+	c.send(commands...)
+	for range 6 {
+		b.awaitCall(t)
+	}
+	b.run()
+	c.expect(wants...)
+	b.expectDelivered(t, 6)
+}
+
+func TestOnlyATransactionThatHasJustRunPublishes(t *testing.T) {
+	f, b := startWithBroker(t)
+	f.upgraded.Store(true)
+	c := f.dial()
+	const once = "ATOLL.ONCE x ATOLL.EXEC 2 INCR n 3 PUBLISH alerts a"
+	f.requestsOf(c, 2, once)[0].Done(order.Outcome{Results: []record.Result{{Number: int64(record.Ran)}, {Number: 1}}})
+	b.awaitCall(t)
+	b.run()
+	c.expect("[:1 :1]")
+
+	f.requestsOf(c, 2, once)[0].Done(order.Outcome{Results: []record.Result{{Number: int64(record.Repeated)}, {Number: 1}}})
+	c.expect("[:1 -" + errNotSentAgain + "]")
+	f.requestsOf(c, 2, once)[0].Done(order.Outcome{Fate: order.Refused, Reason: order.NoHost})
+	c.expect("-TRYAGAIN...")
+	f.requestsOf(c, 1, "WATCH n", "MULTI", "PUBLISH alerts a", "EXEC")[0].Done(order.Outcome{Results: []record.Result{{Status: record.Outdated}}})
+	c.expect("+OK", "+OK", "+QUEUED", "[]")
+	b.run()
+	b.expectDelivered(t, 1)
+}

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"cmp"
+	"strings"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+)
+
+// A read between two writes of its key waits for the first, and the second waits for it. A pipeline of those takes a round
+// trip for each. Once it has no time for that, its reads ride to the host among its writes, as those of a transaction do.
+
+// ridingBytes is the most that a collection may take in the store, for a read of any number of its members to ride.
+const ridingBytes = order.MaxToldBytes / 4
+
+// ride sends the first read that waits for a write. It reports false if there is none, or if that must or may go on waiting.
+func (c *conn) ride() bool {
+	if c.readThrough < c.scouted || c.scouted >= c.passed {
+		return false
+	}
+	k := &c.queue[c.scouted]
+	spent := c.now - k.arrived
+	if trip := c.server.cfg.WriteTrip; trip != nil {
+		spent += trip()
+	}
+	if c.permit(k); !k.is(read) || k.fetch != nil || !c.authed || spent < c.server.hold/8 || c.now >= k.arrived+c.server.hold || c.awaitsUsers(k) {
+		return false
+	}
+	if c.queuedBytes > c.share(maxQueuedBytes) || c.server.writeBytes.Load() > maxWriteBytes/2 { // each counts as a large value
+		return false
+	}
+	tx := new(transaction)
+	if tx.add(c, k.cmd, k.args, maxTransactionBytes) != "" || len(tx.ops) == 0 || k.cmd.name == execCommand.name ||
+		cmp.Or(checkKeys(tx.ops), c.checkLevel(tx.ops)) != "" || !c.fitsAnAnswer(tx) {
+		return false
+	}
+	q := &tx.commands[0]
+	c.countReads(k, -1)
+	k.cmd = &command{name: q.cmd.name, kind: write, rides: true, reply: &wording{'-', func(c *conn, results []record.Result) {
+		if refusal := c.refusalNow(&call{cmd: q.cmd, args: q.args}); refusal != "" {
+			c.out.Error(asRead(refusal))
+		} else {
+			q.answerSaved(c, tx.ops, results)
+		}
+	}}}
+	c.board(k, tx.ops)
+	return true
+}
+
+// fitsAnAnswer reports whether the host is sure to have room for the reply to a transaction of one read.
+func (c *conn) fitsAnAnswer(tx *transaction) bool {
+	const mostValues = order.MaxToldBytes/record.MaxValueBytes - 1
+	q := tx.commands[0].query
+	switch {
+	case q == nil:
+		return len(tx.ops) <= mostValues || tx.commands[0].cmd.counts
+	case q.Combine != 0 || q.By == collection.Random:
+		return false
+	case q.By == collection.Name:
+		return len(q.Names) <= mostValues || q.Gives != collection.Values
+	case !q.MayBeLong():
+		return true
+	}
+	own := c.server.backend.Store()
+	if own == nil || len(q.Keys) > 1 {
+		return false
+	}
+	size := &collection.Query{Type: record.TypeHash, Keys: q.Keys, By: collection.Size, Limit: defaultSamples}
+	found := own.Select(q.Keys, []*collection.Query{size}, &collection.Budget{Work: collection.MaxWork, Bytes: ridingBytes}, nil)[0].Found
+	return found.Status == collection.OK && found.Count+int64(c.portion.open) < ridingBytes
+}
+
+// answerRider is answerWrite, for a read whose request has ended or run out of time.
+func (c *conn) answerRider(k *call) {
+	switch f := k.flight; {
+	case !f.landed.Load() || f.outcome.Fate == order.Uncertain || f.reordered:
+		c.fail(k, "STALE the read ran out of time behind earlier commands")
+	case f.outcome.Fate == order.Refused:
+		c.fail(k, "STALE "+f.outcome.Reason)
+	default:
+		c.see(f.seen)
+		k.cmd.reply.write(c, f.outcome.Results[k.first:k.end])
+	}
+}
+
+// asRead is a write's refusal as a read gets it.
+func asRead(refusal string) string {
+	if reason, ok := strings.CutPrefix(refusal, "TRYAGAIN "); ok {
+		return "STALE " + reason
+	}
+	return refusal
+}

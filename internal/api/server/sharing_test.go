@@ -1,0 +1,72 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+)
+
+// requestsOf sends a pipeline to a host that saves nothing, and takes the requests that have so many ops in all.
+func (f *fake) requestsOf(c *client, ops int, commands ...string) (requests []*order.Request) {
+	f.stall()
+	c.send(commands...)
+	for f.awaitOps(ops); ops > 0; ops -= len(requests[len(requests)-1].Ops) {
+		requests = append(requests, f.takeWaiting())
+	}
+	return requests
+}
+
+func endAll(requests []*order.Request, refusal func(*order.Request) string) {
+	for _, r := range requests {
+		if reason := refusal(r); reason != "" {
+			r.Done(order.Outcome{Fate: order.Refused, Reason: reason})
+		} else {
+			r.Done(order.Outcome{Results: make([]record.Result, len(r.Ops))})
+		}
+	}
+}
+
+func ifItNames(key, reason string) func(*order.Request) string {
+	return func(r *order.Request) string {
+		if slices.ContainsFunc(r.Ops, func(op record.Op) bool { return string(op.Key) == key && op.Kind == record.Del }) {
+			return reason
+		}
+		return ""
+	}
+}
+
+func TestAWriteThatMeetsAStockFailsAlone(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute})
+	f.upgraded.Store(true)
+	c := f.dial()
+	requests := f.requestsOf(c, 5, "ATOLL.PUT beds 5", "SET a 1", "DEL old beds", "INCR b")
+	endAll(requests, ifItNames("beds", order.OnStock))
+	c.expect(":0", "+OK", "-WRONGTYPE...", ":0")
+}
+
+func TestWritesToAKeyThatTheirPipelineMakesLargeShareNoLargeRequest(t *testing.T) {
+	for _, write := range []string{"SET k " + strings.Repeat("v", 30_000), "SETRANGE k 30000 v"} {
+		f := start(t, Config{Timeout: time.Minute})
+		f.upgraded.Store(true)
+		requests := f.requestsOf(f.dial(), 101, append([]string{write}, slices.Repeat([]string{"EXPIRE k 1000"}, 100)...)...)
+		endAll(requests, func(r *order.Request) string {
+			if len(r.Ops) > 10 {
+				t.Errorf("after %.20s came a request of %d ops", write, len(r.Ops))
+			}
+			return ""
+		})
+	}
+}
+
+func TestWritesThatWereRefusedTogetherForGoodGoAloneAtTheirNextTry(t *testing.T) {
+	f, pipeline := start(t, Config{Timeout: time.Minute}), []string{"SET a 1", "DEL huge", "INCR b"}
+	first, second := f.dial(), f.dial()
+	endAll(f.requestsOf(first, 3, pipeline...), ifItNames("huge", order.Oversized))
+	first.expect("-TRYAGAIN...", "-TRYAGAIN...", "-TRYAGAIN...")
+	endAll(f.requestsOf(second, 3, pipeline...), ifItNames("huge", order.Oversized))
+	second.expect("+OK", "-ERR too much old data...", ":0")
+}

@@ -22,6 +22,7 @@ func newDrillCommand() *cobra.Command {
 	var opts drill.Options
 	var reportFile, htmlFile string
 	var seed uint64
+	var types bool
 	cmd := &cobra.Command{
 		Use:   "drill [SCENARIO]",
 		Short: "Run load and faults on a local mesh, and check every promise",
@@ -48,6 +49,7 @@ SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. 
 			if err != nil {
 				return err
 			}
+			sc.Load.Types = sc.Load.Types || types
 			return runDrill(cmd, sc, opts, reportFile, htmlFile)
 		},
 	}
@@ -57,6 +59,9 @@ SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. 
 	// Tries faults that nobody wrote down; that gain was not measured. Off, since a drill usually plays a named scenario.
 	// Give it, with many seeds, after a change to the protocol. No journal entry covers it.
 	cmd.Flags().Uint64Var(&seed, "random", 0, "drill a scenario invented from this `seed`")
+	// Checks every data type under any scenario's faults. Off, so that the figures stay comparable.
+	// Give it before a release. See journal/decisions/checks-that-can-fail.md.
+	cmd.Flags().BoolVar(&types, "types", false, "also use and check every data type")
 	addRoleFlag(cmd, &opts.Role)
 	return cmd
 }

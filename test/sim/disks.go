@@ -23,11 +23,13 @@ const (
 
 // A diskWatch finds the record behind each saved write, to look for it on disks.
 type diskWatch struct {
-	batches map[frontier.Range]*proposal
-	records map[string][]ordered // by key, oldest first
-	pairs   map[string]reign     // by the epoch's name in a receipt
-	looks   int
-	onLog   func(m *Machine, message string) // for a script, which may time a fault by it
+	batches  map[frontier.Range]*proposal
+	records  map[string][]ordered      // by key, oldest first
+	replaced map[frontier.Dot]bool     // see unfreed
+	standing map[string][]frontier.Dot // by key, the records that are not
+	pairs    map[string]reign          // by the epoch's name in a receipt
+	looks    int
+	onLog    func(m *Machine, message string) // for a script, which may time a fault by it
 }
 
 func newDiskWatch() diskWatch {
@@ -129,6 +131,7 @@ func (w *World) noteBatch(b record.Batch) *proposal {
 			continue
 		}
 		list := w.records[string(e.Key)]
+		w.noteReplaced(e)
 		for ; len(list) > 0 && w.now-list[0].in.at > recordLife; list = list[1:] {
 			delete(w.batches, list[0].in.Range)
 		}

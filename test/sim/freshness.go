@@ -155,7 +155,7 @@ func (m *Machine) waived(s *savedWrite, sift bool) bool {
 func (m *Machine) checkBuildsOn(start time.Duration, own ordered) {
 	w, d := m.w, &m.debts
 	for _, s := range d.lacks {
-		if at := d.barred[s]; at != 0 && at < start && !d.failed && bytes.Equal(s.Key, own.Key) && !covers(m.Node.Floor(), own.State, s.State) && !w.waived(m, s, start) && !w.merging(m, s) {
+		if at := d.barred[s]; at != 0 && at < start && !d.failed && bytes.Equal(s.Key, own.Key) && !own.State.Covers(w.unfreed(m, s, own.State)) && !w.waived(m, s, start) && !w.merging(m, s) {
 			m.failStale("saved a write", s, start)
 		}
 	}
@@ -178,12 +178,37 @@ func (m *Machine) checkAnswer(began time.Duration, r *cache.Read, a cache.Answer
 			continue
 		}
 		for _, s := range d.writes {
-			if began-s.at > lease && !reflects(shown, m.Node.Floor().Above(s.State, shown)) && !w.merging(m, s) && !w.waived(m, s, began) {
+			if began-s.at > lease && !reflects(shown, w.unfreed(m, s, shown)) && !w.merging(m, s) && !w.waived(m, s, began) {
 				m.failStale("answered a read", s, began)
 				return
 			}
 		}
 	}
+}
+
+// noteReplaced takes each record that is ordered.
+func (w *World) noteReplaced(e record.Entry) {
+	if w.replaced == nil {
+		w.replaced, w.standing = map[frontier.Dot]bool{}, map[string][]frontier.Dot{}
+	}
+	standing := slices.DeleteFunc(w.standing[string(e.Key)], func(d frontier.Dot) bool {
+		w.replaced[d] = e.State.Past().Has(d)
+		return w.replaced[d]
+	})
+	_, exists := e.State.Value(nil)
+	if w.replaced[e.Dot] = !exists; exists {
+		standing = append(standing, e.Dot)
+	}
+	w.standing[string(e.Key)] = standing
+}
+
+// unfreed is the part of a write that a node must show. Its floor stands for the rest, but only
+// if the world has seen that write replaced, or it was a delete. So a wrong floor cannot pass a missing value off as a freed one.
+func (w *World) unfreed(m *Machine, s *savedWrite, shown record.State) record.State {
+	if w.replaced[s.Dot] {
+		return m.Node.Floor().Above(s.State, shown)
+	}
+	return s.State
 }
 
 // reflects allows a later write that has not seen the earlier one, as in an island with no keeper.

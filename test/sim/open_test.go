@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -316,4 +318,9 @@ func TestOpenAWriteWaitsBesideAThinLinkWithRoom(t *testing.T) {
 	t.Parallel()
 	err := runSeed(284, (*storm).strains)
 	bench{t: t}.expectFailure(err != nil, "%v", err)
+	for line := range strings.Lines(fmt.Sprint(cmp.Or(err, errors.New("")))) {
+		if !strings.Contains(line, string(check.ShortOutage)+":") {
+			t.Error("not the wait that is expected:", line)
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"atoll/test/drill"
-	"atoll/test/drill/check"
 	"atoll/test/drill/meshtest"
 	"atoll/test/drill/report"
 	"atoll/test/drill/scenario"
@@ -77,7 +76,6 @@ func TestASiteFarBehindRejoinsOverAThinLinkThatDrops(t *testing.T) {
 
 func TestASiteThatLeftTheFeedIsCutOff(t *testing.T) { runDrill(t, "thin-then-cut") }
 
-// This is an expected failure: at a split or a heal, writes wait over 5 s. All other promises must hold.
 // It needs a machine of 32 cores to itself, so it runs before the other drills.
 func TestNoWriteWaitsOver5SecondsAtFullSize(t *testing.T) {
 	sc, err := scenario.Load("tidewater")
@@ -85,15 +83,7 @@ func TestNoWriteWaitsOver5SecondsAtFullSize(t *testing.T) {
 	if !*drills {
 		t.Skip("needs -drills")
 	}
-	r := play(t, sc)
-	for _, v := range r.Violations {
-		if v.Promise == check.ShortOutage {
-			t.Log("expected failure:", v)
-		} else {
-			t.Error(v)
-		}
-	}
-	if !r.Identical {
-		t.Error("the nodes ended differently")
+	if !play(t, sc).Passed() {
+		t.Error("a promise was broken")
 	}
 }

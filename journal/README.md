@@ -17,6 +17,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A damaged keeper went back beside a stale one](bugs/damaged-keeper-went-back.md)
 - [An emptied collection existed until the heal](bugs/emptied-collection-existed-in-a-split.md)
 - [A node below its floor could not read what it had just set](bugs/floor-refused-keys-set-since.md)
+- [With its disks full and a node away, an island refused every read](bugs/full-disks-and-an-absent-node-refused-reads.md)
 - [Just after a split, pops and scripts ran on older members than their app had saved](bugs/new-host-ran-scripts-on-old-members.md)
 - [A Go client of 0.4.0 was refused after a doubt by a fast clock](bugs/old-go-client-dropped-its-seal.md)
 - [A stuck modem, a lossy radio and a rejoin by satellite](bugs/real-links.md)

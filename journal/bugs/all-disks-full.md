@@ -19,7 +19,7 @@ Where disks fill all the same, a tally of what every node shows stands in for th
 **Rejected.** The smallest disk as the limit: one disk that something else has filled would stop every new key.
 An epoch that only proves: it would inherit the write that found the disks full, which no node can sync.
 
-**Still open.** With under two working disks, reads are refused if a known node is absent, or if no keeper has all that the others show. That is so when caches saved writes after the keepers' disks filled, and
+**Still open.** With under two working disks, reads are refused ([no longer](full-disks-and-an-absent-node-refused-reads.md) for an absent node) if no keeper has all that the others show. That is so when caches saved writes after the keepers' disks filled, and
 can be after a node restarts while a standby has an unsaved write.
 
-**In `cases/`:** `disks/full-and-one-node-off-refuses-reads` (open).
+**In `cases/`:** `disks/full-and-one-node-off-refuses-reads`.

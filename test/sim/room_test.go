@@ -246,6 +246,37 @@ func TestAMeshThatCanSaveNothingStillAnswersReads(t *testing.T) {
 	}
 }
 
+func TestAnIslandThatCanSaveNothingAnswersReadsWhileOthersAreAway(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"{do: kill, node: b-4}", "{do: kill, node: a-0}", "{do: split, sides: [[a], [b]]}"} {
+		t.Run(fault, func(t *testing.T) {
+			onSeeds(t, calmSites, idle(), func(b bench) {
+				b.Run(6 * time.Second)
+				b.Do(fault)
+				b.Run(5 * time.Second)
+				b.set("b-1", "n", "0")
+				b.set("b-1", "cots", "3")
+				b.Run(time.Second)
+				for _, m := range b.machines {
+					b.BreakDisk(m, DiskFull, 30*time.Second)
+				}
+				for range 3 {
+					b.try("b-1", setOp("other", "x"))
+				}
+				b.Run(6 * time.Second)
+				b.Kill(b.Machine("b-2"), false) // while a standby has a write that no host could save
+				b.Run(5 * time.Second)
+				for _, id := range []string{"b-0", "b-1", "b-3"} {
+					if b.wantRead(id, "cots", "3"); b.together(id, "cots", "n") == nil {
+						b.t.Error(id, "refuses two keys together")
+					}
+				}
+				b.Run(12 * time.Second)
+			})
+		})
+	}
+}
+
 func TestAStandstillServesNothingStaleWhenOneSideRecovers(t *testing.T) {
 	onSeeds(t, largeSites, idle(), func(b bench) {
 		b.set("a-0", "k", "old")
@@ -257,12 +288,29 @@ func TestAStandstillServesNothingStaleWhenOneSideRecovers(t *testing.T) {
 		}
 		b.Run(5 * time.Second)
 		b.set("b-0", "k", "new")
-		b.neverStale(b.now, 4*time.Second, "a-0", "a-1", "a-4")
+		b.Run(4 * time.Second) // in a real split, each side may serve what it has
 		b.BreakDisk(b.Machine("b-0"), DiskFull, 15*time.Second)
 		b.BreakDisk(b.Machine("b-1"), DiskFull, 15*time.Second)
 		b.try("b-0", setOp("other", "x"))
 		b.Do("{do: heal}")
-		b.neverStale(0, 6*time.Second, "a-0", "a-1", "a-4")
+		b.await(5*time.Second, "the sides have met", func(m *Machine) bool { return m.Node.Status().Absent == 0 })
+		b.neverStale(b.now, 6*time.Second, "a-0", "a-1", "a-4")
+		b.Run(15 * time.Second)
+	})
+}
+
+func TestAStandstillServesNothingStaleAfterAShortBreak(t *testing.T) {
+	onSeeds(t, largeSites, idle(), func(b bench) {
+		b.set("a-0", "k", "old")
+		b.fillEveryDisk(30 * time.Second)
+		b.expectReadsEverywhere()
+		b.Do("{do: split, sides: [[a], [b]]}")
+		for _, id := range []string{"b-0", "b-1"} {
+			b.BreakDisk(b.Machine(id), DiskSlow, 0)
+		}
+		b.After(1700*ms, func() { b.Do("{do: heal}") })
+		b.set("b-0", "k", "new")
+		b.neverStale(b.now, 8*time.Second, "a-0", "a-1", "a-4")
 		b.Run(15 * time.Second)
 	})
 }

@@ -4,20 +4,25 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
 )
 
-const tallyPause = 100 * time.Millisecond
+const (
+	tallyPause = 100 * time.Millisecond
+	// keptEpochs is about how many a mesh goes through as its disks fail one by one.
+	keptEpochs = 16
+)
 
 // A Standstill stands in for proofs in a mesh that has too few working disks for an epoch. The best-ranked
 // node adds up, round after round, what every node shows. Its host shows a write before it is acknowledged,
 // so the sum has all that was acknowledged before the round began. That rests on no disk staying failed.
 //
-// A round counts only if every known node has answered, and knows of no other. A node dates it by
-// its own answer to the round before, so no clocks are compared.
+// A round counts only if every member has answered, and has the same view. While nodes are absent, a member answers only once
+// those are across a real split, in which each side serves what it has. A node dates a round by its own answer to the one before, so no clocks are compared.
 type Standstill struct {
 	Links interface {
 		Send(peer string, class link.Class, msg []byte)
@@ -28,7 +33,8 @@ type Standstill struct {
 	boots uint64 // everyone(view)
 	// older is what the node could hand on when boots last changed. Its tail of then may be all
 	// that is left of a saved write, if that write's host has come back with less on its disk.
-	older frontier.Frontier
+	older    frontier.Frontier
+	followed []*epoch.Opening // the last few
 
 	round    uint64
 	parent   string // "" at the root
@@ -71,11 +77,8 @@ func readTally(r *wire.Reader) tally {
 	return tally{r.Fixed(), frontier.Read(r), r.Text(), r.Uint()}
 }
 
-// everyone is the boots of a tally from all known nodes, or 0 if some are absent.
+// everyone is the boots of a tally from all members.
 func everyone(v *view.View) (boots uint64) {
-	if v.Absent > 0 {
-		return 0
-	}
 	for _, m := range v.Members {
 		boots += m.Boot
 	}
@@ -93,6 +96,9 @@ type Share struct {
 func (s *Standstill) Step(now time.Duration, own func() Share) {
 	b := s.Barrier
 	v := b.absent.view
+	if len(s.followed) == 0 || s.followed[len(s.followed)-1] != b.opening {
+		s.followed = append(s.followed[max(len(s.followed)-keptEpochs, 0):], b.opening)
+	}
 	if v != s.view {
 		was := s.boots
 		if s.view, s.boots = v, everyone(v); s.boots != was {
@@ -110,11 +116,11 @@ func (s *Standstill) Step(now time.Duration, own func() Share) {
 		s.nextAt = now + MaxAge
 		s.begin(now, "", s.round+1, last)
 	}
-	if !s.open || len(s.awaited) > 0 || s.boots == 0 {
+	if !s.open || len(s.awaited) > 0 || v.Absent > 0 && !b.splitIsReal(now) {
 		return
 	}
 	share := own()
-	mine := tally{boots: v.Self.Boot, shown: share.Shown.Union(s.older.Intersect(share.Available))}
+	mine := tally{boots: v.Self.Boot, shown: share.Shown.Union(s.older.Intersect(share.Available).Minus(s.ofPresentHosts()))}
 	if share.Whole {
 		mine.keeper, mine.kept = b.self, share.Held.Len()
 	}
@@ -128,10 +134,26 @@ func (s *Standstill) Step(now time.Duration, own func() Share) {
 	}
 }
 
+// ofPresentHosts is the records of the last epochs, while their hosts are members and have not restarted. Each shows all of those that it has acknowledged.
+func (s *Standstill) ofPresentHosts() (records frontier.Frontier) {
+	for _, o := range slices.Backward(s.followed) {
+		if m := s.view.Member(o.Epoch.Host); m == nil || m.Boot != o.Epoch.Boot {
+			break // it may have taken over the earlier ones' records
+		}
+		records = records.Union(o.Own())
+	}
+	return records
+}
+
+// splitIsReal reports whether all absent nodes are across a real split, and none is on its way back.
+func (b *Barrier) splitIsReal(now time.Duration) bool {
+	return now >= max(b.absent.lastLeft, b.absent.countFrom)+splitAfter && !b.absent.linksAcross(now)
+}
+
 func tooFewDisks(v *view.View) bool {
 	works := func(m *view.Advert) bool { return m.DiskOK }
 	first := slices.IndexFunc(v.Members, works)
-	return len(v.Members) > 1 && v.Absent == 0 && !slices.ContainsFunc(v.Members[first+1:], works)
+	return len(v.Members) > 1 && !slices.ContainsFunc(v.Members[first+1:], works)
 }
 
 // begin takes the sum of the round before, if it and the one before it were complete, and passes the call on.
@@ -193,9 +215,9 @@ func (b *Barrier) StillAt(held frontier.Frontier) time.Duration {
 	return b.still.at
 }
 
-// atStandstill reports whether a copy is just what the whole mesh had at the last tally.
+// atStandstill reports whether a copy is just what the whole island had at the last tally, with no gap that absent nodes may fill.
 func (b *Barrier) atStandstill(held frontier.Frontier) bool {
-	return b.still.at != 0 && slices.Equal(held, b.still.records)
+	return b.still.at != 0 && slices.Equal(held, b.still.records) && (b.absent.view.Absent == 0 || b.waived.Union(b.exempt).Covers(gapsIn(held)))
 }
 
 // Tally judges a copy by the last tally, which holds whatever epoch the node follows.

@@ -84,7 +84,7 @@ func inTransaction(commands ...[]string) [][]string {
 }
 
 func underAnID(command []string) []string {
-	return append([]string{"ATOLL.ONCE", fmt.Sprint(rand.Uint64())}, command...)
+	return append([]string{"ATOLL.ONCE", fmt.Sprintf("%016x", rand.Uint64())}, command...)
 }
 
 var oddArguments = append(strings.Fields(`inf -inf +inf nan 1e308 -1e308 1e-320 0.1 ( (1 [ [a - + * $ > = ~ 0-0 0-1 1-1 1-* -1-1 18446744073709551615

@@ -58,8 +58,10 @@ func (c *Client) hear(ctx context.Context, s *stay, pattern string, more func(Me
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, cn.close)
-	cn.send("PSUBSCRIBE", pattern)
-	cn.send("PSUBSCRIBE", statusChannel)
+	mayMove := len(c.opts.Addrs) > 1
+	if cn.send("PSUBSCRIBE", pattern); mayMove {
+		cn.send("PSUBSCRIBE", statusChannel)
+	}
 	go keepAsking(cn, "PING", ctx.Done(), c.opts.ReplyTimeout/3)
 	trust := func() {} // ends the doubt of a node that is stale
 	defer func() { trust() }()
@@ -79,7 +81,7 @@ func (c *Client) hear(ctx context.Context, s *stay, pattern string, more func(Me
 			m.Channel, _ = list[2].(string)
 			m.Payload, _ = list[3].(string)
 		}
-		if len(list) == 4 && list[1] == statusChannel {
+		if len(list) == 4 && list[1] == statusChannel && mayMove {
 			if trust(); m.Payload == "stale" {
 				trust = c.doubt(ctx, cn)
 			}
@@ -94,14 +96,14 @@ func (c *Client) hear(ctx context.Context, s *stay, pattern string, more func(Me
 }
 
 // doubt looks after a subscriber whose node is stale, until it is told to stop. If the node has no host, no message
-// can reach it. The connection is then closed as soon as the client has a better node, or at once if it must not retry.
+// can reach it. The connection is then closed as soon as the client has a better node.
 func (c *Client) doubt(ctx context.Context, cn *conn) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	go func() {
 		s, askHost := cn.stay, []any{"PUBSUB", "NUMPAT"}
 		for ctx.Err() == nil {
 			if reply, answered := c.try(s, s.index, askHost, false); ctx.Err() == nil && (!answered || reply.Err != nil) {
-				if c.scout(ctx, time.Time{}, s, askHost, served); s.present.Err() != nil || c.opts.RetryFor < 0 && passing(reply.Err) {
+				if c.scout(ctx, time.Time{}, s, askHost, served); s.present.Err() != nil {
 					cn.close()
 					return
 				}

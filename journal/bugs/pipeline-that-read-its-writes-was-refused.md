@@ -6,10 +6,10 @@
 
 **Cause.** Each read waited for the write before it, and the next write for that read. So each round took a round trip.
 
-**Fix.** Once a pipeline has used an eighth of its time, such a read goes to the host among the writes, as a transaction of one command. Its answer is right because the host orders it between those writes. Reads go in order, and one that has gone counts as a write for those behind it, so no key goes back. If its request fails, it gets `STALE`.
+**Fix.** Once a pipeline has used an eighth of its time, such a read goes to the host among the writes, as a transaction of one command. Its answer is right because the host orders it between those writes. Reads go in order, and one that has gone counts as a write for those behind it, so no key goes back. If its request fails, it gets `STALE`. One of unknown size, such as a range on a cache, goes only after two small replies, and if time is short.
 
-**Tests.** `TestReadsBetweenTheWritesOfAKeyShareTheirRoundTrip` and `TestAReadWhoseRideFailsIsRefusedAsARead`.
+**Tests.** `TestReadsBetweenTheWritesOfAKeyShareTheirRoundTrip`, `TestReadsOfUnknownSizeRideOnceTheyHaveProvedSmall` and `TestAReadWhoseRideFailsIsRefusedAsARead`.
 
 **Cost.** Those reads take the host's time and a log entry each. About 250 share a round trip.
 
-**Left.** A read whose reply may not fit a transaction's still waits its turn, since it could not be run again once the next write has gone. That is a range of a collection on a cache or of over 128 KiB, or over 7 values at once (`TestOpenALargeReadBetweenWritesTakesARoundTrip`).
+**Left.** Reads of over 128 KiB still wait their turn (`TestOpenLargeReadsBetweenWritesRunOutOfTime`). One may not fit a transaction's reply, and could not be run again once the next write has gone.

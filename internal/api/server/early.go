@@ -14,6 +14,7 @@ import (
 // of earlier writes to other keys. Their replies wait in the queue.
 type earlyReads struct {
 	hurried bool
+	replied replySizes
 	// Calls at the front among which no read follows a write to one of its keys, and those among which none is left to run.
 	scouted, readThrough int
 	writing              map[uint64]int // how many scouted writes may have a key, by its hash
@@ -101,5 +102,7 @@ func (c *conn) retireScouted(k *call) {
 		c.countWrites(k, -1)
 	}
 	c.scouted, c.readThrough = max(0, c.scouted-1), max(0, c.readThrough-1)
-	c.hurried = c.hurried && k != &c.queue[len(c.queue)-1]
+	if c.hurried && k == &c.queue[len(c.queue)-1] {
+		c.hurried, c.replied = false, replySizes{}
+	}
 }

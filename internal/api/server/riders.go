@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"strings"
+	"time"
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
@@ -33,7 +34,7 @@ func (c *conn) ride() bool {
 	}
 	tx := new(transaction)
 	if tx.add(c, k.cmd, k.args, maxTransactionBytes) != "" || len(tx.ops) == 0 || k.cmd.name == execCommand.name ||
-		cmp.Or(checkKeys(tx.ops), c.checkLevel(tx.ops)) != "" || !c.fitsAnAnswer(tx) {
+		cmp.Or(checkKeys(tx.ops), c.checkLevel(tx.ops)) != "" || !c.fitsAnAnswer(tx) && !c.mustRisk(k) {
 		return false
 	}
 	q := &tx.commands[0]
@@ -70,6 +71,16 @@ func (c *conn) fitsAnAnswer(tx *transaction) bool {
 	size := &collection.Query{Type: record.TypeHash, Keys: q.Keys, By: collection.Size, Limit: defaultSamples}
 	found := own.Select(q.Keys, []*collection.Query{size}, &collection.Budget{Work: collection.MaxWork, Bytes: ridingBytes}, nil)[0].Found
 	return found.Status == collection.OK && found.Count+int64(c.portion.open) < ridingBytes
+}
+
+// replySizes are those of the reads that have waited their turn since the queue was empty.
+type replySizes struct{ count, largest int }
+
+// mustRisk reports whether a read of unknown size rides all the same. It is refused if it proves too large. So that
+// takes a pipeline whose reads have been small, and that could not have a round trip for each of the rest.
+func (c *conn) mustRisk(k *call) bool {
+	rounds := time.Duration(len(c.queue)-c.scouted) / 2
+	return c.replied.count >= 2 && c.replied.largest < ridingBytes && c.now+rounds*c.lag > k.arrived+c.server.hold/2
 }
 
 // answerRider is answerWrite, for a read whose request has ended or run out of time.

@@ -2,6 +2,8 @@ package server
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,13 +55,41 @@ func TestAReadWhoseRideFailsIsRefusedAsARead(t *testing.T) {
 	}
 }
 
-func TestOpenALargeReadBetweenWritesTakesARoundTrip(t *testing.T) {
-	f := startFarAway(t)
-	f.stall()
+// refusalsOf sends a long pipeline that sets a key and reads it with 7 others, to a host that is a tenth of its time away.
+func refusalsOf(t *testing.T, others string) (refused int) {
+	const rounds, timeout = 20, 4 * time.Second
+	t.Parallel()
+	f := start(t, Config{Timeout: timeout})
+	f.upgraded.Store(true)
 	c := f.dial()
-	c.send("SET k 1", "MGET k a b c d e f g", "SET k 2")
-	f.awaitOps(1)
-	f.resume()
-	c.expect("+OK", "[1 nil ...", "+OK")
-	t.Log("expected failure: the second write waited for the first one's answer")
+	c.script("SET o "+others, "+OK")
+	f.stall()
+	c.send(slices.Repeat([]string{"SET k 1", "MGET k o o o o o o o"}, rounds)...)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(timeout / 10) {
+			f.mu.Lock()
+			for _, r := range f.waiting {
+				r.Done(order.Outcome{Results: make([]record.Result, len(r.Ops))})
+			}
+			f.waiting = nil
+			f.mu.Unlock()
+		}
+	}()
+	for range 2 * rounds {
+		refused += bit(strings.HasPrefix(c.reply(), "-"))
+	}
+	return refused
+}
+
+func TestReadsOfUnknownSizeRideOnceTheyHaveProvedSmall(t *testing.T) {
+	if refused := refusalsOf(t, "small"); refused > 0 {
+		t.Errorf("%d commands were refused", refused)
+	}
+}
+
+func TestOpenLargeReadsBetweenWritesRunOutOfTime(t *testing.T) {
+	if refusalsOf(t, strings.Repeat("x", 20_000)) == 0 {
+		t.Fatal("none was refused, so this is no open bug")
+	}
+	t.Log("expected failure: each read took a round trip")
 }

@@ -11,3 +11,5 @@
 **Tests.** `TestPipelinedTransactionsPublishInOneRoundTrip`, `TestOnlyATransactionThatHasJustRunPublishes` and `TestATransactionPublishes`.
 
 **Cost.** None. The 200 transactions take 0.1 s.
+
+**A fault of the first fix.** It missed an `ATOLL.EXEC` inside `MULTI`, whose `PUBLISH` then crashed the node. The fuzz test of arguments found that (`TestATransactionInsideAnotherPublishes`).

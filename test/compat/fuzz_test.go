@@ -17,12 +17,12 @@ import (
 
 var fuzzFor = flag.Duration("fuzz-for", 0, "go on with odd arguments for so long, with further seeds")
 
-// smallMesh has three keepers and a cache.
+// smallMesh has three keepers and two caches.
 const smallMesh = `
 name: small
 duration: 1s
 sites:
-  - {name: base, nodes: 4, ram_gib: [64, 32, 16, 2], lan: {rtt: 1ms, mbit: 1000}}
+  - {name: base, nodes: 5, ram_gib: [64, 32, 16, 2], lan: {rtt: 1ms, mbit: 1000}}
 `
 
 // onOwnMesh runs a test on a keeper and on a cache at once, and fails it if a node has crashed.
@@ -35,9 +35,11 @@ func onOwnMesh(t *testing.T, test func(t *testing.T, addr string)) {
 		}
 		m.Close()
 	})
-	for role, id := range map[string]string{"keeper": "base-2", "cache": "base-3"} {
+	for role, id := range map[string]string{"keeper": "base-2", "cache": "base-4"} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
+			info := dial(t, m.Addr(id), 2)
+			meshtest.Await(t, id+" to be a "+role, func() bool { return strings.Contains(info.together([]string{"INFO", "atoll"}), "atoll_role:"+role) })
 			test(t, m.Addr(id))
 		})
 	}

@@ -55,19 +55,29 @@ func (c *conn) askInside(k *call) {
 }
 
 func (c *conn) putMessages(k *call, parts []queued, refusal string) {
+	for _, q := range askers(parts) {
+		what, own := q.cmd.asks(q.args)
+		if own == "" && (refusal != errNotSentAgain || what.Verb == pubsub.Publish) {
+			own = refusal
+		}
+		m := message{refusal: own}
+		if own == "" {
+			m.question = c.server.put(what, k.arrived+c.server.hold, c.sock.wake)
+		}
+		k.inside = append(k.inside, m)
+	}
+}
+
+// askers lists the commands that put a question, with those in an ATOLL.EXEC among them.
+func askers(parts []queued) (all []*queued) {
 	for i := range parts {
 		if q := &parts[i]; q.cmd.asks != nil {
-			what, own := q.cmd.asks(q.args)
-			if own == "" && (refusal != errNotSentAgain || what.Verb == pubsub.Publish) {
-				own = refusal
-			}
-			m := message{refusal: own}
-			if own == "" {
-				m.question = c.server.put(what, k.arrived+c.server.hold, c.sock.wake)
-			}
-			k.inside = append(k.inside, m)
+			all = append(all, q)
+		} else {
+			all = append(all, askers(q.cmd.parts)...)
 		}
 	}
+	return all
 }
 
 // startMessages is startQuestion for a transaction that has no keys.
@@ -97,9 +107,9 @@ func (k *call) toldInside() bool {
 
 // takeMessages gives a transaction's commands what has become of their questions.
 func (c *conn) takeMessages(tx *transaction) {
-	for i := 0; tx.asks && i < len(tx.commands); i++ {
-		if q := &tx.commands[i]; q.cmd.asks != nil {
-			q.question, q.refusal, c.inside = c.inside[0].question, c.inside[0].refusal, c.inside[1:]
+	if len(c.inside) > 0 { // else it has none, or is part of one that has done this
+		for i, q := range askers(tx.commands) {
+			q.question, q.refusal = c.inside[i].question, c.inside[i].refusal
 		}
 	}
 	c.inside = nil

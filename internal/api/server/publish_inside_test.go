@@ -45,3 +45,14 @@ func TestOnlyATransactionThatHasJustRunPublishes(t *testing.T) {
 	b.run()
 	b.expectDelivered(t, 1)
 }
+
+func TestATransactionInsideAnotherPublishes(t *testing.T) {
+	f, b := startWithBroker(t)
+	f.upgraded.Store(true)
+	c := f.dial()
+	c.send("MULTI", "ATOLL.EXEC 3 PUBLISH other a 2 INCR n", "ATOLL.EXEC 3 PUBLISH alerts b", "EXEC")
+	b.awaitCall(t)
+	b.awaitCall(t)
+	b.run()
+	c.expect("+OK", "+QUEUED", "+QUEUED", "[[:0 :1] [:1]]")
+}

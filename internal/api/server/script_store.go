@@ -74,8 +74,15 @@ type ownScripts struct {
 	flushed bool
 }
 
-// after follows one of them. s may be nil.
-func (s *ownScripts) after(args [][]byte) *ownScripts {
+// after follows any of its commands. s may be nil.
+func (s *ownScripts) after(q *queued) *ownScripts {
+	for i := range q.cmd.parts {
+		s = s.after(&q.cmd.parts[i])
+	}
+	if q.cmd.name != "script" {
+		return s
+	}
+	args := q.args
 	if flushes := isScriptFlush(args); s == nil || flushes {
 		s = &ownScripts{map[string][]byte{}, flushes}
 	}

@@ -106,9 +106,7 @@ func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refu
 		return c.server.backend.Level().Refusal(level.WideOps)
 	case refusal == "":
 		tx.commands, tx.ops, tx.size, tx.keyBytes = append(tx.commands, q), append(tx.ops, ops...), size, keyBytes
-		if tx.asks = tx.asks || cmd.asks != nil; cmd.name == "script" {
-			tx.scripts = tx.scripts.after(q.args)
-		}
+		tx.asks, tx.scripts = tx.asks || cmd.asks != nil || cmd.asksInside, tx.scripts.after(&q)
 		tx.writes, tx.adds = tx.writes || cmd.kind == write && len(ops) > 0, tx.adds || cmd.adds && len(ops) > 0
 	}
 	return refusal

@@ -76,4 +76,4 @@ These are 30 s of virtual time, with 7 nodes at the host's site, 8 beyond and 60
 
 It spares the smaller side, but the larger one still waits over 5 s, and a lasting queue leaves it behind for good. A small site with the best node could so hold up a large mesh.
 After a short queue the host also still moved away and back, in 4 runs of 6, since the link stays thin until a trial clears it.
-Ending the rule after 20 s might keep the gain and bound the loss; that was not tried. `TestOpenOtherTrafficsQueueMovesTheHost` has the script.
+Ending the rule after 20 s might keep the gain and bound the loss; that was not tried. A [later fix](../bugs/others-queue-moved-the-host.md) also mended the link.

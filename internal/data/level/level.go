@@ -46,6 +46,8 @@ var (
 	Offsite     = Feature{"holding an OK until another site has the write", 2}
 	Reordering  = Feature{"restoring a value that a wrong clock has made lose", 2}
 	Chores      = Feature{"a head that a chore has written", 2}
+	Delays      = Feature{"keeping the host while a link is only delayed", 2}
+	Vouching    = Feature{"telling a restarted node that a split is real", 2}
 	Rosters     = Feature{"asking for the rows of a collection in a merge", 2}
 )
 

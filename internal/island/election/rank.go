@@ -29,8 +29,8 @@ func claim(v *view.View, m *view.Advert, incumbents, sides bool) view.Standing {
 }
 
 func elect(v *view.View, incumbents bool) *view.Advert {
-	// The wide side has most of the nodes, but a rooted host on the other has most of the writes.
-	sides := v.Divided() && !slices.ContainsFunc(v.Core, func(m *view.Advert) bool { return m.Bid&view.Rooted != 0 && !v.OnWideSide(m) })
+	// The wide side has most of the nodes, but a rooted site on the other has most of the writes.
+	sides := v.Divided() && v.SurelyThin() && !slices.ContainsFunc(v.Core, func(m *view.Advert) bool { return m.Bid&view.Rooted != 0 && !v.OnWideSide(m) })
 	standing := func(m *view.Advert) view.Standing { return claim(v, m, incumbents, sides) }
 	sound := func(l view.Link) bool {
 		peer := v.Member(l.Peer)

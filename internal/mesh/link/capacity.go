@@ -44,6 +44,11 @@ func (c *congestion) learn(now time.Duration, r *reading, noise time.Duration, r
 	c.usual += ((r.carried-r.backlog)*min(r.offered/r.carried, 1) - c.usual) / 16
 }
 
+// filled reports whether more than delay or loss alone has just shown the path to be full.
+func (c *congestion) filled(now time.Duration) bool {
+	return c.filledAt != 0 && now < c.filledAt+waryPeriod
+}
+
 // A plateau tells a full path from a busy processor before either overflows: the path carries the same, whatever is offered.
 type plateau struct {
 	readings     int

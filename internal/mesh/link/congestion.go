@@ -50,6 +50,7 @@ type congestion struct {
 	crampedAt   time.Duration // when there was last a long one
 	emptyAt     time.Duration // when there was last none
 
+	others  retreat // the last that showed a queue to be others' while it grew; its emptiedAt is when
 	plateau plateau
 	recent  fates // since they were last enough to judge by
 	calmly  fates // lately, with no long queue
@@ -134,6 +135,7 @@ func (c *congestion) sample(now time.Duration, p *sent, trip time.Duration, arri
 			c.endRetreat(now, trip, n, rtt)
 		}
 	}
+	c.allowForOthers(now, p, trip, rtt)
 	// A quiet mesh's links start low enough for the thinnest path, and their first few packets show whether it is one.
 	if rate := min(c.meter.proves(p.leftAt(), rtt), startRate); rate > c.live.rate && now >= c.queuedUntil && c.last.queue < liveQueue/2 {
 		c.raise(rate)

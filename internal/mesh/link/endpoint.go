@@ -267,7 +267,7 @@ func (e *Endpoint) Peer(id string) (Info, bool) {
 		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Beat: l.beat(), Timeout: l.timeout(e.now), ReachedAt: l.watch.reachedAt,
 		HeardAt: max(l.arrivals.largestAt, l.watch.confirmedAt), Breaks: l.watch.breaks, Breaking: l.breaking(e.now), Sparing: l.watch.spares(), Rides: l.ridesUntil() > 0,
 		Crammed: e.now < l.control.knownUntil && l.control.calmly.loss() < l.loss.rate()/2,
-		Longest: l.paths.longest, Thin: l.paths.current.thin, LeftThin: l.paths.best(func(p *path) bool { return p.thin }) != nil,
+		Longest: l.paths.longest, Thin: l.paths.current.thin, Delayed: l.paths.current.thin && l.paths.current.delayed, LeftThin: l.paths.best(func(p *path) bool { return p.thin }) != nil,
 		Spare: l.paths.best(func(p *path) bool { return p.answeredAt > 0 && p.misses < badStreak && !p.shunned() }) != nil, SpareSilence: l.paths.spareSilence(e.now),
 	}, true
 }

@@ -23,6 +23,7 @@ type sent struct {
 	symbol  uint64 // 0 if no repair covers it
 	spans   [4]span
 	salt    uint32
+	ahead   uint32 // the link's bytes in flight when it left
 	count   uint8  // of spans, which are resent if the packet is lost
 	size    uint16 // as charged to its lane; 0 if it was not paced
 	length  uint16 // sealed

@@ -119,6 +119,8 @@ type Info struct {
 	Breaks [3]time.Duration
 	// Thin says that the path in use cannot carry the feed, and LeftThin that another cannot.
 	Thin, LeftThin bool
+	// Delayed says that a long queue may be all that makes the path in use Thin.
+	Delayed bool
 	// Crammed says that the path has lately been full, and that this explains most of Loss.
 	Crammed bool
 	// Longest is the longest path that has answered on this link, or zero.

@@ -45,11 +45,38 @@ func (t *retreat) waits(now time.Duration, inFlight int) bool {
 	return t.empties
 }
 
+// allowForOthers takes each sample. A deep queue makes a retreat last for seconds, but the bytes
+// that were ahead of a packet may be too few to explain its wait, at a rate that the path has just carried.
+func (c *congestion) allowForOthers(now time.Duration, p *sent, trip time.Duration, rtt *roundTrip) {
+	t := &c.live.retreat
+	own := seconds(2 * float64(p.ahead) / max(t.all, 1))
+	switch {
+	case t.all >= sparingFeed && c.queueNow()-own > longestQueue:
+		t.beside = int(p.ahead)
+		c.others, c.others.emptiedAt = *t, now
+	case p.at < c.others.emptiedAt && c.queueNow() > 2*liveQueue: // that queue was still growing
+		*t = c.others
+		t.beside = 0
+	default:
+		return
+	}
+	c.endRetreat(now, trip, &c.live, rtt)
+}
+
+// behindLongQueue reports whether one stands on the path either way, or the link has only just allowed for it.
+func (c *congestion) behindLongQueue(now time.Duration) bool {
+	return max(c.last.queue, c.last.back) > longestQueue || c.others.emptiedAt > 0 && now < c.others.emptiedAt+waryPeriod
+}
+
+func (c *congestion) queueNow() time.Duration {
+	return min(c.meter.way-c.meter.least.get(), c.last.queue)
+}
+
 // endRetreat takes the first sample of a packet that was sent after a lane had emptied.
 func (c *congestion) endRetreat(now, trip time.Duration, n *lane, rtt *roundTrip) {
 	t := n.retreat
 	n.retreat = retreat{}
-	queue := min(c.meter.way-c.meter.least.get(), c.last.queue) - seconds(float64(t.beside)/t.all)
+	queue := c.queueNow() - seconds(float64(t.beside)/t.all)
 	if queue > t.target {
 		rtt.rebase(now, max(trip, rtt.least()))
 		c.meter.least.reset(now, c.meter.least.get()+queue)

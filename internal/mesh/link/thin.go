@@ -38,6 +38,8 @@ const (
 // thinness is what is known of one path.
 type thinness struct {
 	thin bool
+	// delayed says that it has been found so only behind a long queue. That may be other traffic's, which the link has yet to allow for.
+	delayed bool
 	// The bytes a second that it carries, by this end's measure and by the peer's. 0 if not found thin.
 	carried, peerCarried float64
 	trialAt              time.Duration
@@ -61,6 +63,7 @@ type gauge struct {
 	busyAt     time.Duration // see busyEnd
 	paused     bool          // see SetPaused
 	shared     bool          // see SetShared
+	queuedAt   time.Duration // when a long queue last stood on it, either way
 	peerFeed   float64
 
 	calm   fates // lately, while no queue or busy node could explain a loss
@@ -117,7 +120,7 @@ func (e *Endpoint) Narrow(peer string) bool {
 		return false
 	}
 	c := &l.control
-	return c.filledAt != 0 && e.now < c.filledAt+waryPeriod && c.capacity < trialMargin*max(e.feed.packed(), e.feed.usual())
+	return c.filled(e.now) && c.capacity < trialMargin*max(e.feed.packed(), e.feed.usual())
 }
 
 // late reports whether a write or a batch has been on its way for a span.
@@ -129,12 +132,15 @@ func (l *link) late(now, span time.Duration) bool {
 func (l *link) stepGauge(now time.Duration) {
 	g, span := &l.gauge, lateAfter+2*(l.rtt.least()+l.control.last.back)
 	waiting := l.out[Write].unsent() + l.out[Feed].unsent()
+	if l.control.behindLongQueue(now) {
+		g.queuedAt = now
+	}
 	if now >= g.fadeAt {
 		g.calm, g.fadeAt = fates{g.calm.acked / 2, g.calm.lost / 2}, now+2*span
 	}
 	switch {
 	case l.watch.far && g.lossy() && !l.paths.current.thin && l.late(now, span/2):
-		l.markThin(now, l.control.total*(1-g.calm.loss()))
+		l.markThin(now, l.control.total*(1-g.calm.loss()), false)
 		return
 	case !l.watch.far || now < g.blindUntil || !l.late(now, span):
 		g.blind(0)
@@ -150,14 +156,15 @@ func (l *link) stepGauge(now time.Duration) {
 			g.behind = 0
 		}
 		if carried := float64(g.delivered) / (now - g.from).Seconds(); g.behind >= burstSpans || carried < l.e.feed.usual() {
-			l.markThin(now, carried)
+			l.markThin(now, carried, g.queuedAt > g.from-span)
 		}
 	}
 	g.from, g.waiting, g.delivered = now, waiting, 0
 }
 
-func (l *link) markThin(now time.Duration, carried float64) {
+func (l *link) markThin(now time.Duration, carried float64, delayed bool) {
 	p := l.paths.current
+	p.delayed = delayed && (p.delayed || !p.thin)
 	if carried = max(carried, leastCarried); p.thin {
 		p.carried += (carried - p.carried) / 4
 		return

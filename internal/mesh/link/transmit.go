@@ -234,7 +234,7 @@ func (l *link) begin() []byte {
 
 // emit records, seals and sends the packet that begin started.
 func (l *link) emit(now time.Duration, to netip.AddrPort, packet []byte, p sent) {
-	p.at = now
+	p.at, p.ahead = now, uint32(l.control.live.inFlight+l.control.backlog.inFlight)
 	if to == l.paths.current.addr {
 		l.sentAt = now
 	} else {

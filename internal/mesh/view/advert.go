@@ -215,7 +215,7 @@ func (a *Advert) valid() bool {
 		}
 		last = l.Peer
 	}
-	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Health <= Slow|Lagging|Hung|Unsaved && a.Bid <= Incumbent|Adrift|Rooted &&
+	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Health <= Slow|Lagging|Hung|Unsaved && a.Bid <= Incumbent|Adrift|Rooted|Delayed &&
 		len(a.Notice) <= MaxNotice
 }
 

@@ -7,7 +7,8 @@ type Bid uint8
 const (
 	Incumbent Bid = 1 << iota // it is a busy host, which a better node must not replace yet
 	Adrift                    // it is on the wide side, but as host would first have to fetch much
-	Rooted                    // it is a host whose own site makes most of the writes
+	Rooted                    // its own site makes most of the writes
+	Delayed                   // its thin links may only be behind other traffic's queue
 )
 
 // AnnounceBid is Announce for the advert's Bid.

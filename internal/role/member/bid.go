@@ -3,6 +3,7 @@ package member
 import (
 	"time"
 
+	"atoll/internal/data/level"
 	"atoll/internal/island/election"
 	"atoll/internal/mesh/view"
 )
@@ -16,8 +17,6 @@ const (
 	probation = 5 * time.Second
 	// adriftAfter is how old a copy may be for its node to become host only because it is on the wide side of a thin link.
 	adriftAfter = 10 * time.Second
-	// The counts of writes halve so often, which is slower than a thin link is found.
-	originsHalfLife = 10 * time.Second
 )
 
 type incumbency struct {
@@ -27,43 +26,12 @@ type incumbency struct {
 	since time.Duration // the heir has kept up
 }
 
-// origins is where a host's writes have come from lately, in bytes.
-type origins struct {
-	home, away int
-	halvedAt   time.Duration
-	rooted     bool
-}
-
-func (o *origins) note(size int, away bool) {
-	if away {
-		o.away += size
-	} else {
-		o.home += size
-	}
-}
-
-// rooted reports whether this node is a host that most writes reach with no link between sites.
-// That outlasts a burst for as long as a link is thin with it, since any other host would have to fetch it first.
-func (n *Node) rooted(now time.Duration) bool {
-	o := &n.handover.origins
-	if n.elector.Elected() != n.cfg.ID {
-		*o = origins{}
-		return false
-	}
-	if now-o.halvedAt >= originsHalfLife {
-		o.home, o.away, o.halvedAt = o.home/2, o.away/2, now
-	}
-	if o.rooted {
-		o.rooted = o.home >= o.away && (n.feed.Rate() >= busyFeed/2 || n.view.Divided())
-	} else { // once the island is divided, the others' writes are few because they are held up
-		o.rooted = o.home > 2*o.away && n.feed.Rate() >= busyFeed && !n.view.Divided()
-	}
-	return o.rooted
-}
-
 func (n *Node) bid(now time.Duration) (bid view.Bid) {
 	if n.rooted(now) {
 		bid = view.Rooted
+	}
+	if n.mesh.OnlyDelayed() && n.Level().Mesh >= level.Delays.Level {
+		bid |= view.Delayed
 	}
 	if n.incumbent(now) {
 		return bid | view.Incumbent

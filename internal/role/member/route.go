@@ -106,14 +106,12 @@ func (n *Node) forwardUp(now time.Duration, msg []byte) error {
 		class = link.Control
 	case wire.KindRequests:
 		n.granter.Passed(order.SendingOf(msg[3:]))
+		n.noteOrigin(len(msg), msg[1]&leftSite == 0)
 	}
 	switch {
 	case n.elector.Elected() == n.cfg.ID:
 		if !n.elector.Open() {
 			n.unrouted.keep(now, msg)
-		}
-		if msg[2] == wire.KindRequests {
-			n.handover.origins.note(len(msg), msg[1]&leftSite != 0)
 		}
 		return n.arrived(now, msg[2], wire.NewReader(msg[3:]))
 	case msg[1]&^leftSite > 0 && n.route.parent != "" && n.links.Queued(n.route.parent, class) < maxUpBytes:

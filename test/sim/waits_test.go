@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -134,5 +135,28 @@ func TestAHostThatOwesABacklogGivesWayToANodeThatHasIt(t *testing.T) {
 			b.t.Errorf("the write is %+v", o)
 		}
 		b.Do("{do: link, name: ab, mbit: 20}") // the backlog would take 50 s
+	})
+}
+
+// The time that a node may owe a backlog follows the tree, which follows the election, which follows that node's standing.
+func TestAHostThatOwesABacklogGivesWayOnce(t *testing.T) {
+	mesh := strings.NewReplacer("links:\n", `  - {name: c, nodes: 2, ram_gib: [2, 1], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+links:
+  - {name: bc, between: [b, c], kind: radio, rtt: 300ms, jitter: 0s, loss: 0, mbit: 20}
+`, "rtt: 20ms", "rtt: 300ms").Replace(thinHeir)
+	t.Parallel()
+	unjudged(t, mesh, idle(), func(b bench) {
+		b.Run(8 * time.Second)
+		b.burst("a-0", 100)
+		b.Run(3 * time.Second)
+		site := b.pair("a")
+		b.killAll(site...)
+		b.startAll(scenario.DiskKept, site...)
+		heir := b.Machine("b-0")
+		before := heir.Node.Sees(heir.ID).Seq
+		b.Run(8 * time.Second)
+		if adverts := heir.Node.Sees(heir.ID).Seq - before; adverts > 100 {
+			b.t.Errorf("b-0 flooded %d adverts", adverts)
+		}
 	})
 }

@@ -66,3 +66,12 @@ func (n *Node) grace(keeps view.Standing) time.Duration {
 	}
 	return grace
 }
+
+// owes reports whether the node has lacked, for a grace, what a host must have. Saying so can change the tree, and with it the grace.
+// So once it has said so it gets none, or its standing and its view would change each other in every pass.
+func (n *Node) owes(now time.Duration) bool {
+	if n.view.Self.Standing == view.Owing {
+		return n.lease.Owing(now, 0)
+	}
+	return n.lease.Owing(now, n.grace(view.Joined))
+}

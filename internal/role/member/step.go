@@ -137,7 +137,7 @@ func (n *Node) announce(now time.Duration) {
 		leaving, standing = true, min(standing, view.Owing)
 	} else if leaving {
 		standing = min(standing, view.Joined)
-	} else if (standing == view.Joined || standing == view.Lapsed) && n.lease.Owing(now, n.grace(view.Joined)) {
+	} else if (standing == view.Joined || standing == view.Lapsed) && n.owes(now) {
 		standing = view.Owing // when no node is ready, the host must still be one that can order writes
 	}
 	n.mesh.AnnounceBid(n.bid(now))

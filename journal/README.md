@@ -271,6 +271,7 @@ By the name of the file.
 - [A parcel that did not fit was dropped](bugs/dropped-parcel.md)
 - [A standby dropped a proposal, and writes stopped for good](bugs/dropped-proposal.md)
 - [A dropped tail came back in three more ways](bugs/dropped-tail-came-back.md)
+- [Each keeper that restarted began the wait for a split anew](bugs/each-restart-renewed-the-wait.md)
 - [An earlier DESTROY or DELCONSUMER silently beat later writes](bugs/earlier-delete-beat-later-group-writes.md)
 - [An earlier SETID beat a later one](bugs/earlier-setid-beat-a-later-one.md)
 - [A first read that ran early did not catch up](bugs/early-read-skipped-catching-up.md)
@@ -451,6 +452,7 @@ By the name of the file.
 - [Idle connections took the files that the disk needed](bugs/open-files.md)
 - [The last open seeds](bugs/open-seeds.md)
 - [The order of merging decided an expiry](bugs/order-of-merging-decided-an-expiry.md)
+- [Other traffic's queue moved the host, and stopped every site](bugs/others-queue-moved-the-host.md)
 - [Outgrown hubs took the standby, and stopped new keys](bugs/outgrown-hubs.md)
 - [An outgrown keeper with only caches for neighbours served nothing](bugs/outgrown-keeper-among-caches.md)
 - [Keepers that the store had outgrown dropped a loser with their copies](bugs/outgrown-keepers-dropped-a-loser.md)
@@ -460,6 +462,7 @@ By the name of the file.
 - [An overwrite of large fields never ended](bugs/overwrite-of-large-fields-never-ended.md)
 - [An overwrite of another type showed a placeholder, and dropped a write](bugs/overwrite-showed-a-placeholder.md)
 - [Overwrites filled the disks for good](bugs/overwrites-filled-the-disks.md)
+- [A host that owed a backlog changed its view in every pass](bugs/owing-host-flooded-adverts.md)
 - [Atoll's own commands ignored the categories of types](bugs/own-commands-escaped-categories.md)
 - [A parcel was built twice](bugs/parcel-built-twice.md)
 - [A node with no whole copy brought the end of a log, and `MGET` read across the gap](bugs/partial-log-tore-a-read.md)
@@ -630,6 +633,7 @@ By the name of the file.
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
 - [A third island's collection undid an expiry](bugs/third-collection-undid-an-expiry.md)
 - [An uncertain write outlived its session's `DEL` beside a third site's hash (partly open)](bugs/third-sites-hash-dropped-a-doubted-delete.md)
+- [Bulk writes from a third site moved the host](bugs/third-sites-writes-moved-the-host.md)
 - [Four seconds alone gave a keeper 25 s more of old reads](bugs/time-alone-renewed-an-excuse.md)
 - [With TLS, one connection too many ended the node](bugs/tls-crash-at-the-connection-limit.md)
 - [A token protected only its last 64 doubts](bugs/token-forgot-its-older-doubts.md)

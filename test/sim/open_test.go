@@ -70,51 +70,24 @@ func (b bench) longestRefusal(node, key string, d time.Duration) (longest time.D
 	return longest
 }
 
-// In the control one of them restarts.
-func TestOpenTheKeepersOfALargeSiteRestartTogether(t *testing.T) {
-	mesh := strings.Replace(strings.Replace(largeSites, "nodes: 8", "nodes: 40", 1), "mbit: 200", "mbit: 100", 1)
-	withControl(t, mesh, light(), func(b bench, all bool) (bool, string) {
+// Each keeper that starts outranks the last, and first looks for the absent site for 1.5 s. In the control the best comes first.
+func TestOpenKeepersReturnToASplitInRisingRank(t *testing.T) {
+	withControl(t, hqAndCamp(5, 2, 20), idle(), func(b bench, rising bool) (bool, string) {
 		b.runIn()
-		keepers := b.machines[:1]
-		if all {
-			keepers = b.machines[:3]
-			b.record.Hindered = append(b.record.Hindered, check.Span{From: b.now, To: b.now + 10*time.Second})
+		b.Do("{do: link, name: radio, up: false}")
+		b.Run(4 * time.Second)
+		p, keepers := b.probe(b.Machine("hq-4")), slices.Clone(b.machines[:3])
+		if b.killAll(keepers...); rising {
+			slices.Reverse(keepers)
 		}
-		at := b.now
-		b.killAll(keepers...)
-		b.Run(b.upTo(time.Second))
-		b.startAll(scenario.DiskKept, keepers...)
-		b.Run(10 * time.Second)
-		wait, _ := b.waitAround(at)
-		return wait > electionLimit, fmt.Sprint("a write waited ", wait)
-	})
-}
-
-// Each stop begins the wait for a split anew. In the control the two that return first stay.
-func TestOpenKeepersRestartInQuickTurn(t *testing.T) {
-	const mesh = `
-name: five
-seed: 1
-duration: 1s
-sites:
-  - {name: a, nodes: 5, ram_gib: [4, 8, 8, 8, 2], lan: {rtt: 4ms, jitter: 1ms, loss: 0, mbit: 100}}
-`
-	withControl(t, mesh, idle(), func(b bench, again bool) (bool, string) {
-		b.runIn()
-		p, keepers := b.probe(b.Machine("a-0")), b.machines[1:4]
-		at := func(d time.Duration, event string) { b.After(d, func() { b.Do(event) }) }
-		b.killAll(keepers...)
-		at(210*ms, "{do: start, node: a-3, disk: kept}")
-		at(270*ms, "{do: start, node: a-2, disk: kept}")
-		at(3020*ms, "{do: start, node: a-1, disk: kept}")
-		if again {
-			b.After(1300*ms, func() { b.killAll(keepers[1:]...) })
-			at(5250*ms, "{do: start, node: a-3, disk: kept}")
-			at(8330*ms, "{do: start, node: a-2, disk: kept}")
+		for _, m := range keepers {
+			b.Run(1400 * ms)
+			b.Start(m, scenario.DiskKept)
 		}
-		b.Run(12 * time.Second)
+		b.Run(5 * time.Second)
 		_, wait := p.stop()
-		return wait > electionLimit, fmt.Sprint("a-0 saved no write for ", wait)
+		b.Do("{do: link, name: radio, up: true}")
+		return wait > electionLimit, fmt.Sprint("hq-4 saved no write for ", wait)
 	})
 }
 
@@ -198,39 +171,6 @@ func TestOpenAnOutgrownStandbyNeverSettles(t *testing.T) {
 		b.limitStores(4*testLimit, "b-0")
 		b.Mend()
 		return why != "", fmt.Sprintf("after a minute, status --wait gives %q", why)
-	})
-}
-
-// Sites a and c are near each other, and b, the larger side, is behind a radio. In the control the writes are made at a.
-func TestOpenBulkWritesFromAThirdSiteMoveTheHost(t *testing.T) {
-	const mesh = `
-name: three
-seed: 1
-duration: 1s
-sites:
-  - {name: a, nodes: 2, ram_gib: [64, 32], lan: {rtt: 2ms, jitter: 1ms, loss: 0, mbit: 200}}
-  - {name: b, nodes: 5, ram_gib: [8, 4], lan: {rtt: 2ms, jitter: 1ms, loss: 0, mbit: 200}}
-  - {name: c, nodes: 2, ram_gib: [2, 1], lan: {rtt: 2ms, jitter: 1ms, loss: 0, mbit: 200}}
-links:
-  - {name: ab, between: [a, b], kind: radio, rtt: 30ms, jitter: 0s, loss: 0, mbit: 3}
-  - {name: ac, between: [a, c], kind: radio, rtt: 6ms, jitter: 0s, loss: 0, mbit: 50}
-`
-	withControl(t, mesh, idle(), func(b bench, third bool) (bool, string) {
-		writer := "a-1"
-		if third {
-			writer = "c-1"
-		}
-		b.noteBulk()
-		p, hosts := b.probe(b.Machine("a-0")), []string{"a-0"}
-		for range 150 {
-			b.writeBulk(writer, 5, 200*ms)
-			if host := b.Machine("a-0").Node.Status().Host; host != "" && host != hosts[len(hosts)-1] {
-				hosts = append(hosts, host)
-			}
-		}
-		_, wait := p.stop()
-		b.Do("{do: link, name: ab, mbit: 50}")
-		return len(hosts) > 2 || wait > electionLimit, fmt.Sprintf("the hosts were %v, and a-0 saved no write for %v", hosts, wait)
 	})
 }
 

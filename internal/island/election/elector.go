@@ -81,6 +81,9 @@ type Config struct {
 	// ResumedDropped is that epoch's list of what hosts have dropped.
 	ResumedDropped []epoch.Dropped
 
+	// MayVouch, which may be nil, reports whether every caller can read a report's waitedOut.
+	MayVouch func() bool
+
 	Node  Node
 	Clock *fresh.Clock
 	Links Links
@@ -350,6 +353,9 @@ func (e *Elector) answer(now time.Duration, call, after epoch.Epoch) {
 func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 	p := report{answers: call, followed: e.following.Epoch, partial: e.Partial(), overslept: e.overslept, dropped: e.Dropped()}
 	p.clock = e.Clock.Offer(now)
+	if after.None() {
+		p.waitedOut = e.waitedOut(now)
+	}
 	if call != e.answering {
 		e.rival, e.answering = e.answering, call
 	}

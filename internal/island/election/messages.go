@@ -72,6 +72,8 @@ type report struct {
 	// overslept says that the sender may have missed an election; see patience.go.
 	overslept bool
 	dropped   []epoch.Dropped // that the sender knows of
+	// waitedOut is for a caller that has just started; see vouch.go. Other reports are spared its bytes.
+	waitedOut uint64
 }
 
 func (p report) encode() []byte {
@@ -80,12 +82,18 @@ func (p report) encode() []byte {
 	b = append(wire.AppendUint(b, p.outbids), byte(p.role))
 	b = p.partial.Append(p.baton.Append(p.clock.Append(p.marks.Append(b))))
 	b = wire.AppendBool(wire.AppendList(b, p.awaited, epoch.Holder.Append), p.overslept)
-	return wire.AppendList(b, p.dropped, epoch.Dropped.Append)
+	if b = wire.AppendList(b, p.dropped, epoch.Dropped.Append); p.waitedOut != 0 {
+		b = wire.AppendFixed(b, p.waitedOut)
+	}
+	return b
 }
 
 func readReport(r *wire.Reader) (report, error) {
 	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), wire.ReadList(r, epoch.ReadAncestor), epoch.Read(r),
 		r.Uint(), role(r.Byte()), epoch.ReadMarks(r), fresh.ReadOffer(r),
-		frontier.ReadDot(r), epoch.ReadPartial(r), wire.ReadList(r, epoch.ReadHolder), r.Bool(), wire.ReadList(r, epoch.ReadDropped)}
+		frontier.ReadDot(r), epoch.ReadPartial(r), wire.ReadList(r, epoch.ReadHolder), r.Bool(), wire.ReadList(r, epoch.ReadDropped), 0}
+	if r.Len() > 0 {
+		p.waitedOut = r.Fixed()
+	}
 	return p, r.Done()
 }

@@ -172,19 +172,18 @@ func (e *Elector) splitDue(now time.Duration) time.Duration {
 		}
 	}
 	var missedFrom []time.Duration
-	for _, leftAt := range e.view.Left {
-		missedFrom = append(missedFrom, max(leftAt, wokeAt))
+	if !e.vouched() {
+		missedFrom = e.missedSince(wokeAt)
 	}
 	for _, m := range e.view.Members {
 		if _, reported := e.call.reports[m.ID]; !reported {
 			missedFrom = append(missedFrom, e.calledAt)
 		}
 	}
-	if len(missedFrom) < 2 {
+	missedAt, enough := secondLatest(missedFrom)
+	if !enough {
 		return now
 	}
-	slices.Sort(missedFrom)
-	missedAt := missedFrom[len(missedFrom)-2]
 	due := missedAt + lossWait
 	// Proofs end with the break, so they date it better than the view does. Held writes have only 2.5 s.
 	// But they also end with the host, and links may have worked for longer.

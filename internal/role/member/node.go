@@ -218,7 +218,8 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.wireHealth()
 	n.notePlace()
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.followed, Resumed: n.resumedPartial(), ResumedDropped: n.meta.dropped,
-		Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
+		MayVouch: func() bool { return n.Level().Mesh >= level.Vouching.Level },
+		Node:     member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
 	n.elector.Draining = n.draining
 	n.wireDataPath(now)
 	n.front.Inherit(now, n.meta.bequest)

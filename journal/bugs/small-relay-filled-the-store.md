@@ -10,7 +10,7 @@
 
 **Tests.** `TestASmallCacheThatLinksTwoSitesNeverFillsTheStore`, `TestAnOutgrownKeeperThatLinksTwoSitesReadsThroughAnother` and `TestAnEmptiedKeeperThatCannotCopyTheStoreIsNotSettled` in `sim`.
 
-**Cost.** A relay that has given way has no copy to serve from in a split. An outgrown node that must be standby, as the host's only neighbour, still stores what passes, and is never settled.
+**Cost.** A relay that has given way has no copy to serve from in a split. An outgrown node that must be standby, as the host's only neighbour, still stores what passes.
 
 **Rejected.** Letting the emptied keeper copy anyway. It holds the parcel beside the store, so it may run out where the others do not.
 

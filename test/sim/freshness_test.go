@@ -50,7 +50,7 @@ func (b bench) renewBehind(burst int) (savedAt time.Duration) {
 
 // readNow begins a read as an app would, and calls served if it is not refused.
 func (b bench) readNow(m *Machine, key string, served func(value string)) {
-	if store := m.Node.Store(); store == nil {
+	if store := m.Node.Store(); store == nil || m.Fresh() && !m.Serves([]byte(key)) {
 		m.Read(&cache.Read{Keys: [][]byte{[]byte(key)}, Done: func(a cache.Answer) {
 			if a.Refusal == "" {
 				served(string(a.Infos[0].Value))

@@ -91,41 +91,19 @@ func TestOpenKeepersReturnToASplitInRisingRank(t *testing.T) {
 	})
 }
 
-// Each side has a backlog for the other. In the control nothing else happens, and the first 25 s of a merge are served.
-func TestOpenAFaultInAMergeRefusesTheKeysToCome(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		backlog int
-		fault   func(b bench)
-	}{
-		"keepers' disks fill": {40, func(b bench) { // with fewer, a-2 serves through another
-			for _, m := range b.machines[:5] {
+// With fewer full disks, a-2 serves through another. In the control none fills.
+func TestOpenKeepersWhoseDisksFillInAMergeRefuseTheKeysToCome(t *testing.T) {
+	withControl(t, thinPair, idle(), func(b bench, trigger bool) (bool, string) {
+		refused := b.refusalInAMerge(40, func() {
+			for i := 0; trigger && i < 5; i++ {
+				m := b.machines[i]
 				m.Disk.SetCapacity(m.Disk.Used())
 				b.After(20*time.Second, func() { m.Disk.SetCapacity(0) })
 			}
 			b.try("a-2", plainSet("filler", "v"))
-		}},
-		"a keeper restarts": {100, func(b bench) {
-			b.Kill(b.Machine("a-2"), true)
-			b.Run(time.Second)
-			b.Start(b.Machine("a-2"), scenario.DiskKept)
-		}},
-		"it takes over 25 s": {200, func(b bench) { b.Run(20 * time.Second) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withControl(t, thinPair, idle(), func(b bench, trigger bool) (bool, string) {
-				b.splitUnder(c.backlog, setOp("far", "new"))
-				b.burst("a-0", 40)
-				b.heal("b-4")
-				if b.Run(2 * time.Second); trigger {
-					c.fault(b)
-				}
-				refused := b.longestRefusal("a-2", "far", 18*time.Second)
-				b.await(2*time.Minute, "the merge ends", func(m *Machine) bool { return slices.Equal(b.values(m, "far"), []string{"new"}) })
-				return refused > electionLimit, fmt.Sprint("a-2 refused the key for ", refused)
-			})
 		})
-	}
+		return refused > electionLimit, fmt.Sprint("a-2 refused the key for ", refused)
+	})
 }
 
 // An increment brings one key of an MSET ahead of the backlog. In the control the merge ends before the split.
@@ -147,30 +125,6 @@ func TestOpenASplitThatCutsAMergeRefusesKeysTogether(t *testing.T) {
 		}
 		b.Mend()
 		return got == nil, fmt.Sprintf("10 s into the split, b-1 gives %q", got)
-	})
-}
-
-// The standby is the host's only neighbour. In the control it has room.
-func TestOpenAnOutgrownStandbyNeverSettles(t *testing.T) {
-	withControl(t, loneRelay, idle(), func(b bench, small bool) (bool, string) {
-		standby := b.Machine("b-0")
-		b.Kill(b.Machine("a-1"), true)
-		b.cutBetween(b.machines[:2], b.machines[3:], true)
-		b.Run(5 * time.Second)
-		for i := range 30 {
-			b.save("a-0", photo("photo", i))
-		}
-		if small {
-			b.limitStores(testLimit/8, "b-0")
-		}
-		b.Run(time.Minute)
-		why := standby.unsettled()
-		if got := standby.Node.Status().Standby; got != standby.ID {
-			b.t.Fatalf("the standby is %q", got)
-		}
-		b.limitStores(4*testLimit, "b-0")
-		b.Mend()
-		return why != "", fmt.Sprintf("after a minute, status --wait gives %q", why)
 	})
 }
 

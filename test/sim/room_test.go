@@ -541,3 +541,23 @@ func TestAnOutgrownKeeperAmongCachesReadsThroughThem(t *testing.T) {
 		b.awaitValues("beds", "35")
 	})
 }
+
+// The standby is the host's only neighbour.
+func TestAnOutgrownStandbySettles(t *testing.T) {
+	onSeeds(t, loneRelay, idle(), func(b bench) {
+		standby := b.Machine("b-0")
+		b.Kill(b.Machine("a-1"), true)
+		b.cutBetween(b.machines[:2], b.machines[3:], true)
+		b.Run(5 * time.Second)
+		for i := range 30 {
+			b.save("a-0", photo("photo", i))
+		}
+		b.limitStores(testLimit/8, "b-0")
+		b.Run(time.Minute)
+		if got, why := standby.Node.Status().Standby, standby.unsettled(); got != standby.ID || why != "" {
+			b.t.Errorf("after a minute, the standby is %q, and status --wait gives %q", got, why)
+		}
+		b.limitStores(4*testLimit, "b-0")
+		b.Mend()
+	})
+}

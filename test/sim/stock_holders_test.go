@@ -93,3 +93,23 @@ func TestTheSharesOfAKeeperPassOnIfItWasRetiredAndNotIfItWasLost(t *testing.T) {
 		})
 	}
 }
+
+// The only node with a take gives its copy to two caches that the holder does not wait for, and returns without them.
+func TestARestartedHolderWaitsForATakeThatWasHandedOn(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.Run(2 * time.Second)
+		b.doAndSettle("{do: split, sides: [[b-0, b-2], [rest]]}")
+		b.send("b-0", takeOp(4))
+		b.awaitTail("b-2")
+		b.Kill(b.Machine("b-0"), true)
+		b.Do("{do: split, sides: [[a-2, b-2, c-2], [rest]]}")
+		if m := b.Machine("b-2"); !b.RunUntil(time.Minute, func() bool { return !m.Node.Status().Joined }) {
+			b.t.Fatalf("b-2 has kept its copy:%s", b.Describe())
+		}
+		b.Do("{do: split, sides: [[a-2, c-2], [rest]]}")
+		b.crashAndStart("b-0")
+		b.expectTake("a-0", 7, record.NoShare)
+		b.Do("{do: heal}")
+		b.awaitValues(string(stockKey), "6")
+	})
+}

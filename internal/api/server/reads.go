@@ -118,6 +118,8 @@ func (c *conn) answerFromStore(k *call) bool {
 		start, gate := len(c.out.Buf), b.Gate()
 		tear := gate.Tear(atomic && !k.cmd.whole || k.picks != nil) // a snapshot is judged as its keys are read
 		switch {
+		case k.barred(gate, s) && k.query == nil && k.picks == nil && !k.cmd.whole: // the node's loop can pull its keys
+			return c.fetchFirst(k)
 		case k.barred(gate, s):
 			c.fail(k, "STALE "+cache.OnItsWay)
 			return true

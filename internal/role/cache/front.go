@@ -92,6 +92,7 @@ type Front struct {
 	listing
 	errands
 	wholeRows
+	pulledKeys
 	gifts     gifts
 	served    served
 	sweepAt   time.Duration
@@ -325,7 +326,7 @@ func (f *Front) setSource(source Source) {
 		f.turnTo(source)
 		f.held.Store(new(f.keeper.held))
 		f.recallReads()
-		f.distrusted, f.unparkAt, f.listenUntil, f.aheadKnown = false, 0, 0, false
+		f.distrusted, f.unparkAt, f.listenUntil, f.aheadKnown, f.pulled = false, 0, 0, false, nil
 	}
 	if !source.Thin || !f.source.Thin {
 		f.keeper.followed = nil
@@ -360,7 +361,7 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 		f.end(now, j, refusal(Busy))
 	case now >= j.deadline:
 		f.end(now, j, refusal("no proof of freshness"))
-	case f.source.Node == "" || blocked || j.ops == nil && !f.mayAsk(now):
+	case f.source.Node == "" || blocked || j.ops == nil && (f.pullIsOpen(now, j) || !f.mayAsk(now)):
 		return false
 	case f.mayGoBack(now, j):
 		return f.awaitLenders(now, j)
@@ -539,6 +540,7 @@ func (f *Front) HoldWrites(hold bool) { f.holdWrites = hold }
 func (f *Front) Drop(now time.Duration, drop func() bool) bool {
 	wasDirect, shown := f.Direct(), f.Replica.Seen()
 	f.gatherLeads(now)
+	f.pulled = nil
 	f.lookup = lookup{} // or it would keep the store alive
 	if wasDirect {
 		f.addSeen(shown)

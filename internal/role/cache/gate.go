@@ -28,6 +28,17 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 	if j.spared = nil; j.query == nil && !j.part.Take { // a listing or a snapshot may have any key
 		j.spared = gate.Spared(own, j.keys, j.conflicts)
 	}
+	if late := gate.Late(); len(late) == 0 {
+		f.pulled = nil
+	} else if !j.spared.Covers(late) && f.pullable(j) && !partial {
+		spared, waits := f.sparedByPulls(now, j, late, func(i int) frontier.Frontier { return gate.Spared(own, j.keys[i:i+1], false) })
+		if waits {
+			return false
+		}
+		if j.spared, j.noHistory = j.spared.Union(spared), true; tear != nil {
+			tear.Carried = spared
+		}
+	}
 	overdue := f.overdueKeys(now, j)
 	switch torn := tear != nil && tear.Torn(f.Replica.Seen()); {
 	case !j.spared.Covers(gate.Late()):
@@ -42,7 +53,7 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 		return f.endFirst(now, j, overdue)
 	case j.query != nil:
 		return f.listLocally(now, j, held)
-	case j.conflicts && !partial && !j.belowFloor:
+	case j.conflicts && !partial && !j.noHistory:
 		f.inspectLocally(now, j, held)
 	case found != nil:
 		f.finish(now, j, f.withFound(j, held, found), f.Replica.Seen(), partial)

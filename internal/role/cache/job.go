@@ -36,7 +36,8 @@ type job struct {
 	atomic     bool
 	presence   bool
 	conflicts  bool
-	belowFloor bool // of its source, since its keys have been set since
+	noHistory  bool // its source has the states of its keys, and may lack losers
+	awaitsPull bool
 	putOff     bool // by a Step that had done its share of reading
 	follow     bool // on a link: it is no job, but the word of askToFollow
 	hostAsked  bool // to end its overdue keys

@@ -52,10 +52,10 @@ func (j *job) onlyTells() bool {
 // serveLocally runs a job on this node's own copy, or reports that it must wait.
 func (f *Front) serveLocally(now time.Duration, j *job) bool {
 	held, b := f.Replica.Held(), f.raise(j)
-	if j.belowFloor = false; j.onlyTells() {
+	if j.noHistory = false; j.onlyTells() {
 		b = bar{}
 	} else if !held.Covers(b.floor) && f.source.Whole && j.setSince(b.floorTime, f.Replica.Store().State) {
-		b.floor, j.belowFloor = nil, true
+		b.floor, j.noHistory = nil, true
 	} else if !held.Covers(b.floor) {
 		b.floor = b.floor.Minus(f.unshown(j, held))
 	}

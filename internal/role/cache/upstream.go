@@ -253,6 +253,9 @@ func (f *Front) showResults(now time.Duration, k *keeper, r *wire.Reader, packed
 		f.held.Store(new(k.held))
 	}
 	listed := k.listed.Union(f.ownSide(k.held))
+	if len(listed) == 0 && k == f.keeper {
+		f.pulled = nil
+	}
 	f.answeredAsOf = f.Barrier.AsOf(k.held.Union(listed))
 	trusted := f.Barrier.Passes(now, k.held.Union(listed))
 	if trusted && k == f.keeper {
@@ -297,7 +300,16 @@ func (f *Front) showResults(now time.Duration, k *keeper, r *wire.Reader, packed
 			hadAll = false
 		}
 		if j.spared = res.spared; j.ops == nil && res.Fate == order.Saved && !j.spared.Covers(listed) && !f.Barrier.Passes(now, k.held.Union(j.spared)) {
-			res = refusal(OnItsWay)
+			if f.pullable(j) && k == f.keeper {
+				spared, waits := f.sparedByPulls(now, j, k.listed, func(int) frontier.Frontier { return res.spared })
+				if j.spared = j.spared.Union(spared); waits {
+					f.waiting = append(f.waiting, j)
+					continue
+				}
+			}
+			if !f.Barrier.Passes(now, k.held.Union(j.spared)) {
+				res = refusal(OnItsWay)
+			}
 		}
 		if res.dated && !f.Barrier.Passes(now, res.held.Union(j.spared)) {
 			f.parked = append(f.parked, j)

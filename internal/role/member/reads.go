@@ -100,7 +100,7 @@ func (n *Node) publishStatus() {
 	} else if n.sentTo.Ahead && n.sentTo.Keeps {
 		s.Role = "keeper"
 	} else {
-		s.Settled = (!k.inFeed || k.conduit && n.room.outgrown || !k.conduit && !k.policy.Wanted() && !n.whole() && n.coversForStuck()) && !k.policy.Due()
+		s.Settled = (!k.inFeed || (k.conduit || n.duty != nil && n.elector.Open() && n.elector.Steady()) && n.room.outgrown || !k.conduit && !k.policy.Wanted() && !n.whole() && n.coversForStuck()) && !k.policy.Due()
 	}
 	if o := n.elector.Following(); n.elector.Open() && n.barrier.Proved() {
 		s.Host, s.Standby, s.Epoch = o.Epoch.Host, o.Standby, n.epochText

@@ -98,15 +98,18 @@ func TestTheSharesOfAKeeperPassOnIfItWasRetiredAndNotIfItWasLost(t *testing.T) {
 func TestARestartedHolderWaitsForATakeThatWasHandedOn(t *testing.T) {
 	withStock(t, func(b bench) {
 		b.Run(2 * time.Second)
-		b.doAndSettle("{do: split, sides: [[b-0, b-2], [rest]]}")
+		b.doAndSettle("{do: split, sides: [[b-0, c-2], [rest]]}")
 		b.send("b-0", takeOp(4))
-		b.awaitTail("b-2")
+		b.awaitTail("c-2")
 		b.Kill(b.Machine("b-0"), true)
-		b.Do("{do: split, sides: [[a-2, b-2, c-2], [rest]]}")
-		if m := b.Machine("b-2"); !b.RunUntil(time.Minute, func() bool { return !m.Node.Status().Joined }) {
-			b.t.Fatalf("b-2 has kept its copy:%s", b.Describe())
+		b.doAndSettle("{do: split, sides: [[a-2, b-2, c-2], [rest]]}")
+		b.Kill(b.Machine("c-2"), false) // so that b-2 stands by
+		b.Run(8 * time.Second)
+		b.Start(b.Machine("c-2"), scenario.DiskKept)
+		if m := b.Machine("c-2"); !b.RunUntil(time.Minute, func() bool { return !m.Node.Status().Joined }) {
+			b.t.Fatalf("c-2 has kept its copy:%s", b.Describe())
 		}
-		b.Do("{do: split, sides: [[a-2, c-2], [rest]]}")
+		b.Do("{do: split, sides: [[a-2, b-2], [rest]]}")
 		b.crashAndStart("b-0")
 		b.expectTake("a-0", 7, record.NoShare)
 		b.Do("{do: heal}")

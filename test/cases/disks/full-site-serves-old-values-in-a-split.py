@@ -1,9 +1,9 @@
-"""A site with full disks serves, once it is cut off, the values from when they filled, however long ago that was (A13, A14).
+"""A site with full disks serves, once it is cut off, the values from when they filled, however long ago that was (A13).
 
 Trigger: both disks of a site fill. The other site goes on saving, and the full one reads through it. Seven seconds after a
-write the link fails. The site then gives the value from before that write, though a split excuses only the last 2 s.
+write the link fails. The site then gives the value from before that write, though a bad disk must never make a read older.
 Cause: while nodes are absent, a standstill's tally (internal/island/fresh/standstill.go) adds up only what its members
-show. It leaves out what had fallen due before the split, which an island with a host keeps as a debt.
+show. It leaves out what had fallen due before the split, and that only the full disks kept from them.
 In the control the disks have room.
 """
 

@@ -20,6 +20,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [With its disks full and a node away, an island refused every read](bugs/full-disks-and-an-absent-node-refused-reads.md)
 - [A late merge refused each key until all had come](bugs/late-merge-refused-the-keys-to-come.md)
 - [Just after a split, pops and scripts ran on older members than their app had saved](bugs/new-host-ran-scripts-on-old-members.md)
+- [Nodes gave different versions of a pinned key](bugs/nodes-differed-on-a-pinned-version.md)
 - [A Go client of 0.4.0 was refused after a doubt by a fast clock](bugs/old-go-client-dropped-its-seal.md)
 - [`status --wait` never ended on a standby that was too small](bugs/outgrown-standby-never-settled.md)
 - [A stuck modem, a lossy radio and a rejoin by satellite](bugs/real-links.md)

@@ -11,7 +11,7 @@
 
 Siblings on one base fold as before, pinned or not. A pin beats only what is stamped below the floor. A pin from a change of deadline also gives its deadline to such siblings.
 
-A `SET` below the floor can replace increments that a pinned counter has counted, so its count of increments can fall. Its version therefore counts all the records that the key has seen.
+A `SET` below the floor can replace increments that a pinned counter has counted, so its count of increments can fall. Its version therefore [lists all its siblings](../bugs/nodes-differed-on-a-pinned-version.md).
 
 **What the property tests found.** In 15,000 random histories, one version fell: a claim below the pin made a counter of a text, and then went. Such a claim no longer does that, and 40,000 histories then passed. Increments that a third island had archived were hidden once their base won again, and are now listed.
 

@@ -109,7 +109,7 @@ func (c *conn) permitQueued(k *call) {
 // so a transaction does not run if that read was refused.
 const neverRead = "?"
 
-// versionBytes is more than any version takes.
+// versionBytes is more than a version takes, unless its key is forked or pinned. A request has room for those too.
 const versionBytes = 128
 
 // watch makes k a read of its keys' versions. The host compares them, so a stale one only costs a retry.

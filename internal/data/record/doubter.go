@@ -44,7 +44,7 @@ func (s *Sibling) yieldsTo(other *Sibling) bool {
 func (a *base) isRaisedString() bool { return a.kind == TypeString && a.rank() > a.stamp }
 
 // tieBreak orders the bases of one rank. The strings that pins have raised to it all tie, and go by their own stamps.
-// Any of them may follow any other as the winner, so their versions count records and not dots.
+// Any of them may follow any other as the winner, so their versions start with no dot.
 func (a *base) tieBreak() baseID {
 	if a.isRaisedString() {
 		return baseID{}

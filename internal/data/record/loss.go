@@ -125,11 +125,11 @@ func (s State) Without(h Horizon) State {
 	return s
 }
 
-// unlisting is s without a loser. One that has a part in the version only ends; see windowsVersion.
+// unlisting is s without a loser. One that has a part in the version only ends; see windowsVersion and pinnedVersion.
 func (s State) unlisting(loser frontier.Dot, winner *Sibling) State {
 	s.siblings = slices.Clone(s.siblings)
 	i := slices.IndexFunc(s.siblings, func(a Sibling) bool { return a.Dot == loser })
-	if a := &s.siblings[i]; s.mayAddWindows(winner) && a.base.precedes(&winner.base) {
+	if a := &s.siblings[i]; s.mayAddWindows(winner) && a.base.precedes(&winner.base) || winner.base.pin != nil && winner.base.kind == TypeString {
 		a.life, a.base.spent = cmp.Or(a.life, new(life)).after(ended), nil
 	} else {
 		s.siblings = slices.Delete(s.siblings, i, i+1)

@@ -5,6 +5,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/record/recordtest"
 	"atoll/internal/data/wire"
@@ -28,4 +29,29 @@ func TestAPinnedKeysVersionRisesAndNamesOneValue(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A node that had yet to forget a freed key keeps that context when the key is written again.
+func TestAPinnedKeysVersionIsTheSameWithTheContextOfAFreedKey(t *testing.T) {
+	freed := record.State{}.Freed(frontier.Dot{Origin: 7, Seq: 3000})
+	rapid.Check(t, func(t *rapid.T) {
+		for _, s := range recordtest.DrawPinned(t) {
+			if with := record.Join(s.After, freed).Version(); with != s.After.Version() {
+				t.Fatalf("it is %s with that context, and %s without", with, s.After.Version())
+			}
+		}
+	})
+}
+
+func TestAnAgedLoserLeavesAPinnedKeysVersionAndValue(t *testing.T) {
+	set := func(origin frontier.Origin, value string) record.State {
+		s, _, _ := record.State{}.Apply(record.Op{Value: []byte(value)}, record.Write{Dot: frontier.Dot{Origin: origin, Seq: 1}, Stamp: int64(origin)})
+		return s
+	}
+	counted, _, _ := set(2, "40").Apply(record.Op{Kind: record.Incr, Delta: 1, Pins: true, ValueFloor: 9}, record.Write{Dot: frontier.Dot{Origin: 2, Seq: 2}, Stamp: 3})
+	merged := record.Join(counted, set(1, "old"))
+	aged := merged.Without(record.Horizon{Held: []frontier.Frontier{merged.Past()}})
+	if len(merged.Losing()) != 1 || len(aged.Losing()) != 0 || aged.Version() != merged.Version() || show(aged) != show(merged) {
+		t.Errorf("%v has become %v", merged, aged)
+	}
 }

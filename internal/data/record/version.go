@@ -17,10 +17,8 @@ func (s State) Version() string {
 	switch winner := s.winner(); {
 	case winner.base.kind != TypeString:
 		return s.headVersion()
-	case winner.base.isRaisedString(): // see tieBreak
-		return fmt.Sprintf("%016x-%016x-%016x-%016x-%s", winner.base.rank(), 0, 0, s.Past().Len(), winner.version())
-	case winner.base.pin != nil: // it may overrule timers, and a SET that it outranks may replace increments that it has counted
-		return winner.versionAt(s.Past().Len())
+	case winner.base.pin != nil:
+		return s.pinnedVersion(winner)
 	case s.mayAddWindows(winner):
 		return s.windowsVersion(winner)
 	default:
@@ -59,24 +57,22 @@ func (s *Sibling) steps() uint64 {
 	return s.increments() + s.life.changes()
 }
 
-func (s *Sibling) version() string { return s.versionAt(s.steps()) }
-
-func (s *Sibling) versionAt(steps uint64) string {
+func (s *Sibling) version() string {
 	if s.life.did(ended) {
-		return s.rankAt(steps) + "-ended"
+		return s.rank() + "-ended"
 	}
 	if len(s.tallies) == 0 {
-		return s.rankAt(steps)
+		return s.rank()
 	}
-	return s.rankAt(steps) + "-" + string(s.total().appendText(nil))
+	return s.rank() + "-" + string(s.total().appendText(nil))
 }
 
-func (s *Sibling) rank() string { return s.rankAt(s.steps()) }
+func (s *Sibling) rank() string { return fmt.Sprintf("%s%016x", s.base.versionPrefix(), s.steps()) }
 
-func (s *Sibling) rankAt(steps uint64) string {
+func (a *base) versionPrefix() string {
 	var era string
-	if s.base.era != 0 {
-		era = fmt.Sprintf(".%016x", s.base.era) // a full stop sorts after a hyphen
+	if a.era != 0 {
+		era = fmt.Sprintf(".%016x", a.era) // a full stop sorts after a hyphen
 	}
-	return fmt.Sprintf("%016x-%016x-%016x%s-%016x", s.base.rank(), uint64(s.base.dot.Origin), s.base.dot.Seq, era, steps)
+	return fmt.Sprintf("%016x-%016x-%016x%s-", a.rank(), uint64(a.dot.Origin), a.dot.Seq, era)
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A settlement waited for every known node, since any may have been a standby.
 
-**Fix.** A holder lists on its disk the caches that had nothing of their own at a settlement, or while the mesh had no stock. (Without the second, the case still failed: its cache stops just after the stock is made.) It strikes one off when it sees it as a keeper or leader, and grants nothing to that leader's epoch until the disk has that. Settlements go on without the listed ones. A node that gave up its copy in a split names those records in its answers, since their heirs may be on the list.
+**Fix.** A holder lists on its disk the caches that had nothing of their own at a settlement, or while the mesh had no stock. (Without the second, the case still failed: its cache stops just after the stock is made.) It strikes one off when it sees it as a keeper or leader, and grants nothing to that leader's epoch until the disk has that. Settlements go on without the listed ones. A node that gave up its copy in a split names those records in its answers, since their heirs may be on the list (`TestARestartedHolderWaitsForATakeThatWasHandedOn`).
 
 **Not built.** Saving the limits at a polite stop would not help after a crash. Excusing all pinned caches is unsafe, since one can be a standby (`TestARestartedHolderWaitsForACacheThatHasStoodBy`).
 

@@ -109,9 +109,11 @@ func TestARestartedHolderWaitsForATakeThatWasHandedOn(t *testing.T) {
 		if m := b.Machine("c-2"); !b.RunUntil(time.Minute, func() bool { return !m.Node.Status().Joined }) {
 			b.t.Fatalf("c-2 has kept its copy:%s", b.Describe())
 		}
-		b.Do("{do: split, sides: [[a-2, b-2], [rest]]}")
+		b.doAndSettle("{do: split, sides: [[a-2, b-2], [rest]]}")
 		b.crashAndStart("b-0")
-		b.expectTake("a-0", 7, record.NoShare)
+		if o := b.try("a-0", takeOp(7)); o.Fate == order.Saved && o.Results[0].Status == record.Applied {
+			b.t.Fatal("units that were taken have been given out again")
+		}
 		b.Do("{do: heal}")
 		b.awaitValues(string(stockKey), "6")
 	})

@@ -147,8 +147,13 @@ func persistOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	return append(ops, record.Op{Kind: record.Expire, Key: args[1]}), ""
 }
 
-// checkLevel refuses ops that some node might not be able to read.
+// checkLevel refuses ops that some node might not be able to read. It only drops what they can do without.
 func (c *conn) checkLevel(ops []record.Op) (refusal string) {
+	for i := range ops {
+		if ops[i].Kind == record.Adopt && c.server.backend.Level().Mesh < level.NodeNames.Level {
+			ops[i].DropNode()
+		}
+	}
 	if len(ops) > record.MaxOps {
 		return c.server.backend.Level().Refusal(level.WideOps)
 	}

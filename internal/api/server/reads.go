@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -348,7 +349,7 @@ func (c *conn) listConflicts(info store.Info) {
 		c.out.Value(loser.Value, !loser.Deleted)
 		c.textField("version", loser.Version)
 		c.textField("time", time.UnixMilli(c.server.backend.TimeOf(loser.Stamp)).UTC().Format("2006-01-02T15:04:05.000Z07:00"))
-		c.textField("node", c.server.backend.WriterName(loser.Writer))
+		c.textField("node", cmp.Or(loser.Node, c.server.backend.WriterName(loser.Writer)))
 	}
 }
 

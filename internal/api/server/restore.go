@@ -62,6 +62,8 @@ func untilOps(name string, opOf func(key, value []byte) record.Op) func([]record
 	}
 }
 
+const maxNodeNameBytes = 255
+
 // adoptOps reads: key version time node [value].
 func adoptOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	if len(args) > 6 {
@@ -69,6 +71,9 @@ func adoptOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	}
 	at, err := time.Parse(time.RFC3339, string(args[3]))
 	loser := record.Conflict{Stamp: at.UnixMilli(), Writer: writerNamed(string(args[4])), Deleted: len(args) == 5}
+	if node := string(args[4]); loser.Writer == record.WriterOf(node) && len(node) <= maxNodeNameBytes {
+		loser.Node = node
+	}
 	if !loser.Deleted {
 		loser.Value = args[5]
 	}

@@ -48,6 +48,7 @@ var (
 	Chores      = Feature{"a head that a chore has written", 2}
 	Delays      = Feature{"keeping the host while a link is only delayed", 2}
 	Vouching    = Feature{"telling a restarted node that a split is real", 2}
+	NodeNames   = Feature{"the name of a restored conflict's node", 2}
 	Rosters     = Feature{"asking for the rows of a collection in a merge", 2}
 )
 

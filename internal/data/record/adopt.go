@@ -48,12 +48,28 @@ func groupWithStandIns(losers []Sibling) []Sibling {
 	return slices.CompactFunc(groups, func(a, b Sibling) bool { return a.sameVersion(&b) })
 }
 
-// AdoptOp returns the Op that puts c in a key's history, unless no history could have listed c.
+// AdoptOp returns the Op that puts c in a key's history, unless no history could have listed c. Its Node needs feature level 2.
 func AdoptOp(key []byte, c Conflict) (op Op, ok bool) {
 	details := wire.AppendBytes(wire.AppendBool(c.Writer.append(nil), c.Deleted), c.Version)
+	if c.Node != "" {
+		details = wire.AppendBytes(details, c.Node)
+	}
 	op = Op{Kind: Adopt, Key: key, Value: c.Value, Delta: c.Stamp, Match: details}
 	_, ok = op.loser(frontier.Dot{})
 	return op, ok
+}
+
+// DropNode takes any Node out of an AdoptOp, for a mesh below feature level 2.
+func (op *Op) DropNode() {
+	if op.Kind == Adopt && op.Delta != fromStore {
+		r := wire.NewReader(op.Match)
+		readDetails(r)
+		op.Match = op.Match[:len(op.Match)-r.Len()]
+	}
+}
+
+func readDetails(r *wire.Reader) (_ Writer, deleted bool, version string) {
+	return readWriter(r), r.Bool(), r.Text()
 }
 
 // VersionOfCopy is one under which a value that has not lost may be adopted at some time.
@@ -64,8 +80,10 @@ func VersionOfCopy(stamp int64) string {
 // loser builds the sibling of an Adopt, which the record at dot archives.
 func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
 	r := wire.NewReader(op.Match)
-	s.Stamp, s.Writer = op.Delta, readWriter(r)
-	deleted, version := r.Bool(), r.Text()
+	writer, deleted, version := readDetails(r)
+	if s.Stamp, s.Writer = op.Delta, writer; r.Len() > 0 {
+		s.node = new(r.Text())
+	}
 	var count uint64
 	b := &s.base
 	if _, err := fmt.Sscanf(version, "%x-%x-%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &count); err != nil {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -14,6 +15,7 @@ type Conflict struct {
 	Version string
 	Stamp   int64 // for a counter, Stamp and Writer are its last increment's
 	Writer  Writer
+	Node    string // "", unless it came from a backup, whose mesh may have had other nodes
 }
 
 // lastStamp is the end of the year 9999, the last time that RFC 3339 can write.
@@ -86,7 +88,7 @@ func (s State) losers(archived []Sibling) []Sibling {
 }
 
 func (s *Sibling) conflict() Conflict {
-	c := Conflict{Deleted: true, Version: s.version(), Stamp: min(s.Stamp, lastStamp), Writer: s.Writer}
+	c := Conflict{Deleted: true, Version: s.version(), Stamp: min(s.Stamp, lastStamp), Writer: s.Writer, Node: *cmp.Or(s.node, new(string))}
 	if len(s.tallies) == 0 { // its last write may only have moved its deadline
 		c.Stamp = min(s.base.stamp, lastStamp)
 	}

@@ -34,6 +34,7 @@ const (
 	hasPin                          // see pin.go
 	hasSpent                        // see windows.go
 	isStep                          // with no bytes; see chore.go
+	hasNode                         // a text
 	unknownParts
 )
 
@@ -81,6 +82,9 @@ func (s *Sibling) mask() mask {
 	if s.base.spent != nil {
 		m |= hasSpent
 	}
+	if s.node != nil {
+		m |= hasNode
+	}
 	return m
 }
 
@@ -125,6 +129,9 @@ func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
 	}
 	if m&hasSpent != 0 {
 		b = c.appendSpent(b, &s.base)
+	}
+	if m&hasNode != 0 {
+		b = wire.AppendBytes(b, *s.node)
 	}
 	return b
 }
@@ -173,6 +180,9 @@ func (c *Coder) readOptional(r *wire.Reader) {
 	}
 	if m&hasSpent != 0 {
 		c.readSpent(r, &s.base)
+	}
+	if m&hasNode != 0 {
+		s.node = new(r.Text())
 	}
 }
 

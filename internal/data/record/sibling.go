@@ -34,6 +34,7 @@ type Sibling struct {
 	life    *life             // nil unless the base has had a deadline; a history does not keep it
 	score   float64           // 0, unless it has more digits than the tallies; see CountScore. A history does not keep it
 	loss    loss              // only in a history
+	node    *string           // likewise; see Conflict.Node
 
 	deletedRows, expiredRows *frontier.Frontier // see deleted_rows.go; they are never changed in place, and a history does not keep them
 }

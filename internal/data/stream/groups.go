@@ -140,6 +140,11 @@ func (s *stream) move(g *group, to ID) {
 // undelivered yields a group's new entries, in order, twice each as giveSome wants them.
 func (s *stream) undelivered(g *group, withWaiting bool) iter.Seq2[ID, ID] {
 	return func(yield func(ID, ID) bool) {
+		for id := range s.restored(g) {
+			if !yield(id, id) {
+				return
+			}
+		}
 		var next []ID // of each run, the least last
 		goOn := func(at ID) {
 			if id, ok := first(s.heldAfter(at)); ok {
@@ -199,6 +204,7 @@ func (r *Reading) deliverNew(s *stream) {
 	for _, id := range slices.Backward(given) {
 		if !marked[id.tag()] {
 			marked[id.tag()] = true
+			s.noteGaps(g, id.tag(), given)
 			s.raise(g.markRow(id.tag(), g.rounds[0]), id)
 		}
 		if !r.noAck {

@@ -372,6 +372,7 @@ func (s *stream) forget(tip ID) {
 		tag := decimal(r.start.tag())
 		for _, name := range groups {
 			if g := s.group(name); g != nil {
+				drop(g.gapsRow(r.start.tag()))
 				for _, round := range g.rounds {
 					drop(g.markRow(r.start.tag(), round))
 				}

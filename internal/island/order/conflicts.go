@@ -1,6 +1,9 @@
 package order
 
-import "atoll/internal/data/record"
+import (
+	"atoll/internal/data/level"
+	"atoll/internal/data/record"
+)
 
 // resolve runs a restore or a dismissal.
 func (s *sequencer) resolve(st *step) record.Result {
@@ -19,6 +22,9 @@ func (s *sequencer) adopt(st *step) record.Result {
 	if orphan := st.op.Rescued(); orphan != nil {
 		s.rescue(st, orphan)
 		return record.Result{}
+	}
+	if s.Level < level.NodeNames.Level { // a script has not passed its node's check
+		st.op.DropNode()
 	}
 	return s.editHistory(st, record.State.Adopt)
 }

@@ -83,17 +83,28 @@ func (s logSite) backUpFirst() []record.Op {
 	return []record.Op{record.OpenOp(record.TypeStream, mergedKey, 1), {Kind: record.Fill, Key: row, Value: saved}}
 }
 
-// A group's place in a run does not say which of the entries before it were trimmed unread.
-func TestOpenAGroupMissesARestoredEntryThatItNeverHad(t *testing.T) {
-	s := newLogSites(1)[0]
-	s.write("XADD k * n 1")
-	restore := s.backUpFirst()
-	for _, command := range []string{"XGROUP CREATE k g 0", "XADD k MAXLEN 1 * n 2", "XREADGROUP GROUP g old STREAMS k >"} {
-		s.write("%s", command)
-	}
-	s.do(restore...)
-	if got := s.describeGroup(); len(s.entries()) != 2 || got != "1 pending, 1 consumers, 0 new, 0 lost" {
-		t.Errorf("%s, of %v: if 1 is new, this bug is mended, so take it off the known issues", got, s.entries())
+func TestAGroupGetsARestoredEntryThatItNeverHad(t *testing.T) {
+	const read = "XREADGROUP GROUP g c STREAMS k >"
+	for story, want := range map[string]bool{
+		"XADD k MAXLEN 1 * n 2;" + read:                                           true,
+		"XADD k * n 2;XDEL k ID;" + read:                                          true,
+		strings.Repeat("XADD k * n 2;XADD k MAXLEN 1 * n 3;"+read+";", 40) + read: true,
+		read + ";XADD k MAXLEN 1 * n 2;" + read:                                   false,
+		read + ";XADD k * n 2;XADD k MAXLEN 1 * n 3;" + read:                      false,
+		"XADD k MAXLEN 1 * n 2;" + read + ";XGROUP SETID k g $":                   false,
+	} {
+		s := newLogSites(1)[0]
+		id := s.write("XADD k * n 1")[0]
+		restore := s.backUpFirst()
+		for command := range strings.SplitSeq("XGROUP CREATE k g 0;"+story, ";") {
+			s.write("%s", strings.Replace(command, " ID", " "+id, 1))
+		}
+		s.do(restore...)
+		for _, want := range []bool{want, false} {
+			if got := s.write(read); slices.Contains(got, id) != want || !want && len(got) > 1 {
+				t.Errorf("after %.80s the group gets %v", story, got)
+			}
+		}
 	}
 }
 

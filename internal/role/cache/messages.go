@@ -244,13 +244,23 @@ func tooLargeToTell(id uint64, j *job) result {
 	return result{Outcome: order.Outcome{Fate: order.Uncertain, ID: fmt.Sprint("large-", id)}}
 }
 
+// nodeFollows is set only at feature level 2, since no conflict has a Node before.
+const nodeFollows = 1 << 32
+
 func appendConflict(c record.Conflict, b []byte) []byte {
 	b = wire.AppendBytes(wire.AppendBytes(wire.AppendBool(b, c.Deleted), c.Value), c.Version)
-	return wire.AppendUint(wire.AppendInt(b, c.Stamp), uint64(c.Writer))
+	if b = wire.AppendInt(b, c.Stamp); c.Node != "" {
+		return wire.AppendBytes(wire.AppendUint(b, nodeFollows|uint64(c.Writer)), c.Node)
+	}
+	return wire.AppendUint(b, uint64(c.Writer))
 }
 
 func readConflict(r *wire.Reader) record.Conflict {
-	c := record.Conflict{Deleted: r.Bool(), Value: r.Bytes(), Version: r.Text(), Stamp: r.Int(), Writer: record.Writer(r.Uint())}
+	c := record.Conflict{Deleted: r.Bool(), Value: r.Bytes(), Version: r.Text(), Stamp: r.Int()}
+	writer := r.Uint()
+	if c.Writer = record.Writer(writer); writer&nodeFollows != 0 {
+		c.Node = r.Text()
+	}
 	if c.Deleted {
 		c.Value = nil
 	}

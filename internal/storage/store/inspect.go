@@ -64,7 +64,7 @@ func (i *Info) Size() (size int) {
 	return size
 }
 
-func sizeOfConflict(c record.Conflict) int { return len(c.Value) + len(c.Version) + conflictOverhead }
+func sizeOfConflict(c record.Conflict) int { return len(c.Value) + len(c.Version) + len(c.Node) + conflictOverhead }
 
 // Size is about the bytes in the state of key.
 func (s *Store) Size(key []byte) int {

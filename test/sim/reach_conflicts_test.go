@@ -10,15 +10,12 @@ import (
 	"atoll/internal/storage/store"
 )
 
-// The isle meets the yard while that has the hill's first value, and the second is still on a thin link.
-// The first then loses for a moment, and stays listed if an app has seen it so.
-func TestOpenAReplacedValueStaysListedIfReadInAMergeBehindAThinLink(t *testing.T) {
-	withControl(t, chainOf(2), rareCheckpoints(), func(b bench, reads bool) (bool, string) {
-		return b.mergeBehindAThinLink(func(isle *Machine) {
-			if reads {
-				b.values(isle, "k")
-			}
-		})
+// The isle meets the yard while that has the hill's first value, and the second is still on a thin link. So the first loses for a moment.
+func TestListingConflictsInAMergeKeepsNoReplacedValue(t *testing.T) {
+	onSeeds(t, chainOf(2), rareCheckpoints(), func(b bench) {
+		if needless, text := b.mergeBehindAThinLink(func(isle *Machine) { b.values(isle, "k") }); needless {
+			b.t.Error(text)
+		}
 	})
 }
 

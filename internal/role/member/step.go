@@ -45,6 +45,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	next = min(next, n.stepReclaim(now), n.stepWrites(now))
 	next = min(next, n.stepStock(now), n.stepRetries(now))
 	next = min(next, n.desk.Flush(now))
+	n.replica.Store().Await(n.barrier.Named(), n.barrier.Unmerged(n.replica.Held()), n.barrier.Following().Start.Origin)
 	n.stepFeed(now)
 	n.stepScout(now)
 	n.relay.Step(now, n.route.parent)

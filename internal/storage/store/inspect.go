@@ -64,7 +64,9 @@ func (i *Info) Size() (size int) {
 	return size
 }
 
-func sizeOfConflict(c record.Conflict) int { return len(c.Value) + len(c.Version) + len(c.Node) + conflictOverhead }
+func sizeOfConflict(c record.Conflict) int {
+	return len(c.Value) + len(c.Version) + len(c.Node) + conflictOverhead
+}
 
 // Size is about the bytes in the state of key.
 func (s *Store) Size(key []byte) int {
@@ -78,6 +80,7 @@ type Inspection struct {
 	Info  // whole once Turn has reported true
 	State record.State
 
+	listing record.State // without the losers that it holds back
 	walk
 	part Part
 	// The entries are judged a pile at a time. Those of one base are in one pile.
@@ -134,8 +137,11 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 		i.members = new(memberConflicts)
 	}
 	i.Shares = i.State.UnitsBySite()
+	if i.listing = i.State; i.holdsBack() {
+		i.listing = s.history.orphans.withoutPassing(i.State)
+	}
 	if !part.Count { // a count shows no value, so one that only passes by in a merge need not stay
-		s.history.orphans.noteListed(i.State)
+		s.history.orphans.noteListed(i.listing)
 	}
 	i.Type = i.State.Type()
 	i.Version, i.Deadline = s.Floor().Version(i.State), i.State.Deadline()
@@ -209,7 +215,7 @@ func (i *Inspection) judge() {
 			onDisk[e.loser.Version()] = e
 		}
 	}
-	losers := i.State.Without(i.horizon).LosersOf(entries, func(base frontier.Dot) bool { return i.pileOf(base) == n })
+	losers := i.listing.Without(i.horizon).LosersOf(entries, func(base frontier.Dot) bool { return i.pileOf(base) == n })
 	if i.piles[n], i.judged, i.work = nil, n+1, i.work+len(pile); i.part.Count {
 		if i.Count += len(losers); i.counters != nil {
 			*i.counters = append(*i.counters, slices.DeleteFunc(losers, func(l record.Sibling) bool { return !l.IsCounter() })...)

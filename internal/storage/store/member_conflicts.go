@@ -126,8 +126,11 @@ func (i *Inspection) underHead(row []byte, snapshot int) {
 	}
 	head := i.store.headOf(key, state)
 	for _, loser := range head.Lost(t, head.Unaged(t, i.State, i.horizon)) {
-		i.found = append(i.found, &outlined{loser: loser})
-		if orphans := &i.store.history.orphans; !i.part.Count && orphans.review > 0 && !head.Within(orphans.merged) {
+		orphans := &i.store.history.orphans
+		if i.holdsBack() && orphans.passing(loser.Dot) {
+			continue
+		}
+		if i.found = append(i.found, &outlined{loser: loser}); !i.part.Count && orphans.review > 0 && !head.Within(orphans.merged) {
 			orphans.list(loser.Dot)
 		}
 	}

@@ -31,7 +31,8 @@ type orphans struct {
 	unsaved []orphan    // caught since the last TakeOrphans
 	dropped atomic.Bool // a join has dropped a loser since then, passing by or not
 	keepAll bool
-	forked  atomic.Bool // as of the last Review
+	news    atomic.Pointer[news] // see passing.go
+	forked  atomic.Bool          // as of the last Review
 }
 
 type orphan struct {

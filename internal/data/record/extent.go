@@ -8,7 +8,7 @@ import (
 // An extent is the value of a head's base. Those of two heads join.
 //
 //	extent = headMark, event and marks, live, deleted, expired, endedAt, deletedAt,
-//	         and at feature level 2: adds if it is marked, optionally tends, and then if it revives: predating, lapsed
+//	         and at feature level 2: adds if it is marked, optionally tends, and then if it revives: predating, lapsed, optionally apart
 type extent struct {
 	event                  Event
 	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
@@ -23,6 +23,8 @@ type extent struct {
 	revives   bool
 	predating frontier.Frontier // had expired before the delete of deletedAt, and so have not lost to it
 	lapsed    frontier.Frontier // may have ended before their time, and so are conflicts
+
+	apart frontier.Frontier // had expired before they met the rest, and so are no rivals of those; see setApart
 }
 
 // headMark makes a text of an extent, so that no increment counts on one.
@@ -60,7 +62,9 @@ func (e *extent) encode() []byte {
 		b = e.tends.Append(b)
 	}
 	if e.revives {
-		b = e.lapsed.Append(e.predating.Append(b))
+		if b = e.lapsed.Append(e.predating.Append(b)); len(e.apart) > 0 {
+			b = e.apart.Append(b)
+		}
 	}
 	return b
 }
@@ -83,6 +87,9 @@ func (a *base) extent() extent {
 	}
 	if r.Len() > 0 {
 		e.revives, e.predating, e.lapsed = true, frontier.Read(r), frontier.Read(r)
+	}
+	if r.Len() > 0 {
+		e.apart = frontier.Read(r)
 	}
 	return e
 }
@@ -126,6 +133,7 @@ func (e *extent) join(other extent) {
 	e.live, e.deletedAt = e.live.Union(other.live).Minus(e.deleted), max(e.deletedAt, other.deletedAt)
 	if other.revives {
 		e.revives, e.predating, e.lapsed = true, e.predating.Union(other.predating), e.lapsed.Union(other.lapsed)
+		e.apart = e.apart.Union(other.apart)
 	}
 }
 

@@ -59,6 +59,7 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 			}
 			continue
 		}
+		e.setApart(first.exists(), &own, other.exists())
 		if other.exists() && !e.empties(other, &own) && (!first.exists() || first.deadline() != 0 && (deadline == 0 || deadline > first.deadline())) {
 			first.life, first.base.empty, e.event = other.life, false, own.event
 		}
@@ -113,10 +114,10 @@ type Head struct {
 	// Leaves says that a chore may leave its own log's siblings; see chore.go. Only a host sets it.
 	Leaves bool
 
-	seen, deleted, expired frontier.Frontier
-	predating, lapsed      frontier.Frontier
-	deletedAt, retyped     int64
-	revives                bool // see extent
+	seen, deleted, expired   frontier.Frontier
+	predating, lapsed, apart frontier.Frontier
+	deletedAt, retyped       int64
+	revives                  bool // see extent
 }
 
 // Head is that of any key. A string's shows no row.
@@ -124,7 +125,7 @@ func (s State) Head() Head {
 	winner := s.winner()
 	e := s.extentOf(winner)
 	h := Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired, deletedAt: e.deletedAt}
-	h.revives, h.predating, h.lapsed, h.retyped = e.revives, e.predating, e.lapsed, winner.base.pinned().retyped
+	h.revives, h.predating, h.lapsed, h.apart, h.retyped = e.revives, e.predating, e.lapsed, e.apart, winner.base.pinned().retyped
 	h.Vacated = !h.Exists && s.Vacated()
 	h.Contested = h.LeastStamp(h.Type) != 0 || slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })
 	return h
@@ -162,7 +163,8 @@ func (h *Head) MayUnlist(earlier *Head) bool {
 	gainsHidden := func(is, was frontier.Frontier) bool {
 		return !was.Covers(is) && len(is.Minus(was).Minus(earlier.Live).Intersect(earlier.seen)) > 0
 	}
-	return gainsHidden(h.deleted, earlier.deleted) || gainsHidden(h.expired, earlier.expired) || h.deletedAt < earlier.deletedAt || !h.lapsed.Covers(earlier.lapsed)
+	return gainsHidden(h.deleted, earlier.deleted) || gainsHidden(h.expired, earlier.expired) ||
+		h.deletedAt < earlier.deletedAt || !h.lapsed.Covers(earlier.lapsed) || !earlier.apart.Covers(h.apart)
 }
 
 // Cleared reports whether the key is known to have been deleted, or to have expired.

@@ -38,7 +38,11 @@ func (s State) lastAdds() (adds frontier.Frontier) {
 	return adds
 }
 
-// empties reports whether the deletes in e leave no member of a head, whose extent is own.
+// empties reports whether the deletes or removals in e leave no member of a head, whose extent is own.
 func (e *extent) empties(head *Sibling, own *extent) bool {
-	return len(own.adds) > 0 && e.deleted.Covers(own.adds) || own.upgraded && head.base.kind.isSet() && head.Stamp < e.deletedAt
+	gone := e.deleted
+	if len(own.adds) > 0 && head.base.stamp > e.endedAt { // so these have not come back from an expiry; see WithRows
+		gone = gone.Union(e.expired.Intersect(e.live))
+	}
+	return len(own.adds) > 0 && gone.Covers(own.adds) || own.upgraded && head.base.kind.isSet() && head.Stamp < e.deletedAt
 }

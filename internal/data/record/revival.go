@@ -49,10 +49,26 @@ func revived(extents []extent) (back frontier.Frontier) {
 	return back
 }
 
+// maxApartRanges bounds a head. Past it, an expired write can become a needless conflict.
+const maxApartRanges = 16
+
+// setApart comes before e unites with other, and one of them has members. Those have never been shown beside the writes
+// that only the other side has seen expire. So they are no rivals of them either, once they have expired too.
+func (e *extent) setApart(shows bool, other *extent, otherShows bool) {
+	if otherShows && e.revives {
+		e.apart = e.apart.Union(e.expired.Minus(e.live).Minus(other.expired))
+	}
+	if shows && other.revives {
+		e.apart = e.apart.Union(other.expired.Minus(other.live).Minus(e.expired))
+	}
+	e.apart = e.apart[:min(len(e.apart), maxApartRanges)]
+}
+
 // endHead completes the marker of a head. An early end makes conflicts of its rows.
 func (a *base) endHead(c Clock, early bool) {
 	e := a.extent()
 	e.revives, e.predating, e.lapsed = e.revives || c.Revives, e.predating.Minus(e.live), e.lapsed.Minus(e.live)
+	e.apart = e.apart.Minus(e.live)
 	if early && e.revives {
 		e.lapsed = e.lapsed.Union(e.live)
 	} else if early { // rows that a head does not name go to their histories

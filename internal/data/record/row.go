@@ -170,8 +170,8 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	beaten := func(a *Sibling) bool {
 		return h.beats(t, a) || !h.deleted.Has(a.Dot) && (h.lapsed.Has(a.Dot) || h.Contested && !h.expired.Has(a.Dot))
 	}
-	for _, deleted := range []bool{false, true} { // a write that has expired is no rival of one that was deleted
-		rivals := hidden.only(func(a *Sibling) bool { return h.deleted.Has(a.Dot) == deleted && (!beaten(a) || h.lapsed.Has(a.Dot)) })
+	for way := range waysToEnd { // only writes that have ended together were rivals
+		rivals := hidden.only(func(a *Sibling) bool { return h.endOf(a.Dot) == way && (!beaten(a) || h.lapsed.Has(a.Dot)) })
 		lost = append(lost, rivals.withoutNeedless(t).Losing()...)
 	}
 	lost = slices.DeleteFunc(lost, func(a Sibling) bool { return beaten(&a) && a.exists() })
@@ -183,6 +183,23 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 		lost[i] = a.losing(&base{dot: a.Dot, stamp: a.Stamp}, lapsed)
 	}
 	return lost
+}
+
+// The ways in which a hidden write may have ended.
+const (
+	byDeadline = iota
+	byEarlierDeadline
+	byDelete
+	waysToEnd
+)
+
+func (h *Head) endOf(write frontier.Dot) int {
+	if h.deleted.Has(write) {
+		return byDelete
+	} else if h.apart.Has(write) {
+		return byEarlierDeadline
+	}
+	return byDeadline
 }
 
 // eraOfLost sets a counter that has lost with its head apart from one that the new collection counts from nothing on the same base.

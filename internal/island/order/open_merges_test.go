@@ -19,12 +19,6 @@ func afterTale(t *testing.T, steps string) (*teller, writeSet) {
 	return x.sites["a"], shown
 }
 
-func TestOpenAnExpiredMemberBecomesAConflictAtTheNextExpiry(t *testing.T) {
-	if a, _ := afterTale(t, "a put zset f; b put zset f; "+expiresAtA+"a meets b; a tidies; a EXPIRE 1; a reads"); a.listed != 1 {
-		t.Errorf("it lists %d: if that is 0, %s", a.listed, ifMended)
-	}
-}
-
 func TestOpenAReaderGetsARenewedStreamsEntriesAgain(t *testing.T) {
 	sites, f := newLogSites(2), follower{got: map[string]int{}}
 	north, south := sites[0], sites[1]
@@ -39,12 +33,5 @@ func TestOpenAReaderGetsARenewedStreamsEntriesAgain(t *testing.T) {
 	north.tidy()
 	if f.read(north, 0); f.got["old"] != 2 || f.got["new"] != 1 {
 		t.Errorf("the reader got %v: if each came once, %s", f.got, ifMended)
-	}
-}
-
-func TestOpenARemovalTakesTheDeadlineOffASetThatWasEmptiedAndMadeAnew(t *testing.T) {
-	a, shown := afterTale(t, "a put zset f; a put zset g; b meets a; b remove zset f; a remove zset f; a remove zset g; a put zset h; a EXPIRE 999; a meets b")
-	if deadline := a.store.State(mergedKey).Deadline(); shown != 4 || deadline != 0 {
-		t.Errorf("it shows %d until %d: if that is 4 with a deadline, %s", shown, deadline, ifMended)
 	}
 }

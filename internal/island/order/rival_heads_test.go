@@ -34,9 +34,11 @@ func TestAHeadWithNoMemberLeftGivesNoDeadline(t *testing.T) {
 		"b remove zset f": true, "b remove zset f; b remove zset g": true, "b EXPIRE 5000; b PERSIST": true,
 		"b put zset i; b remove zset f": false, "c meets b; c put zset i; b meets c; b remove zset f": false,
 	} {
-		a, _ := afterTale(t, "a put zset f; a put zset g; a put zset j; b meets a; "+steps+"; a DEL; a put zset h; a EXPIRE 999; a meets b")
-		if deadline := a.store.State(mergedKey).Deadline(); (deadline != 0) != timed {
-			t.Errorf("after %s the deadline is %d", steps, deadline)
+		for _, empties := range []string{"a DEL", "a remove zset f; a remove zset g; a remove zset j"} {
+			a, _ := afterTale(t, "a put zset f; a put zset g; a put zset j; b meets a; "+steps+"; "+empties+"; a put zset h; a EXPIRE 999; a meets b")
+			if deadline := a.store.State(mergedKey).Deadline(); (deadline != 0) != timed {
+				t.Errorf("after %s and %s, the deadline is %d", steps, empties, deadline)
+			}
 		}
 	}
 }
@@ -61,5 +63,22 @@ func TestAMemberThatHasLostStaysListed(t *testing.T) {
 func TestACountOnAListedMemberStaysItsValue(t *testing.T) {
 	if _, shown := afterTale(t, "a settles; b put zset f; a put zset f; a meets b; b add zset f; a DEL; a meets b"); shown != 1+4 {
 		t.Errorf("it shows %d", shown)
+	}
+}
+
+func TestOnlyMembersThatWereShownTogetherAreRivalsAfterAnExpiry(t *testing.T) {
+	const again = "a meets b; a tidies; " + expiresAtA + "a put T g; " + expiresAtA + "a tidies"
+	for steps, listed := range map[string]writeSet{
+		"a put T f; b put T f; " + expiresAtA:                                                     0,
+		"b put T f; a put T f; " + expiresAtA:                                                     0,
+		"a put T f; b put T f; " + expiresAtA + "a put T h; ":                                     0,
+		"a put T f; b put T f; ":                                                                  1,
+		"a put T f; c meets a; c EXPIRE 999; b put T f; " + expiresAtA + "a meets b; a meets c; ": 1,
+	} {
+		for _, kind := range []string{" hash", " zset"} {
+			if a, _ := afterTale(t, strings.ReplaceAll(steps+again, " T", kind)); a.listed != listed {
+				t.Errorf("%s lists %d of a%s, want %d", steps, a.listed, kind, listed)
+			}
+		}
 	}
 }

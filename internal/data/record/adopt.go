@@ -140,16 +140,32 @@ func (s State) Adopt(op Op, archived []Sibling, w Write) (next State, hidden []S
 }
 
 // outgrew reports whether a foreign loser is an earlier stage of a counter that is listed or dismissed here.
-// The time and the node of its last increment tell that it is from this mesh, if the key still has that write.
+// The time and the node of its last increment tell that it is from this mesh. If another island has counted on from that write,
+// only its tallies are left, and some of them must add up to the loser.
 func (s State) outgrew(loser *Sibling, archived []Sibling) bool {
+	if !loser.foreign() {
+		return false
+	}
 	neverSet := func(a Sibling) bool {
 		return a.base.id() == (baseID{era: loser.base.era}) && len(a.tallies) > 0 && a.tallies[0].origin != standInOrigin
 	}
 	count := loser.increments()
-	isLast := func(a Sibling) bool {
-		return neverSet(a) && !a.dismisses() && a.Stamp == loser.Stamp && a.Writer == loser.Writer && (a.sameVersion(loser) || a.increments() < count)
+	byItsNode := slices.DeleteFunc(slices.Concat(s.siblings, archived), func(a Sibling) bool { return !neverSet(a) || a.dismisses() || a.Writer != loser.Writer })
+	isLast := slices.ContainsFunc(byItsNode, func(a Sibling) bool { return a.Stamp == loser.Stamp && (a.sameVersion(loser) || a.increments() < count) })
+	hasIt := func(a Sibling) bool {
+		return isLast || len(byItsNode) == 0 && a.Stamp >= loser.Stamp && len(a.tallies) <= maxTalliesTried && addUpTo(a.tallies, count, loser.total())
 	}
-	return loser.foreign() && slices.ContainsFunc(slices.Concat(s.siblings, archived), isLast) &&
-		(slices.ContainsFunc(s.losers(archived), func(g Sibling) bool { return neverSet(g) && g.increments() > count }) ||
-			slices.ContainsFunc(archived, func(d Sibling) bool { return neverSet(d) && d.dismisses() && d.dismissedCount() > count }))
+	return slices.ContainsFunc(s.losers(archived), func(g Sibling) bool { return neverSet(g) && g.increments() > count && hasIt(g) }) ||
+		slices.ContainsFunc(archived, func(d Sibling) bool { return neverSet(d) && d.dismisses() && d.dismissedCount() > count && hasIt(d) })
+}
+
+const maxTalliesTried = 12
+
+// addUpTo reports whether some of the tallies have so many increments, and that sum.
+func addUpTo(tallies []tally, count uint64, sum wide) bool {
+	if count == 0 || len(tallies) == 0 {
+		return count == 0 && sum == wide{}
+	}
+	t := tallies[0]
+	return t.count <= count && addUpTo(tallies[1:], count-t.count, sum.minus(t.sum)) || addUpTo(tallies[1:], count, sum)
 }

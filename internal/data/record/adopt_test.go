@@ -176,7 +176,7 @@ func TestACounterThatHasGrownSinceItsBackupIsNotListedAgain(t *testing.T) {
 }
 
 // The third site's increment has replaced the write by which the backup's counter would be known.
-func TestOpenADismissedCounterThatAThirdSiteCountedOnIsListedAgain(t *testing.T) {
+func TestACounterThatAThirdSiteCountedOnIsNotListedAgain(t *testing.T) {
 	at := func(origin frontier.Origin) Write {
 		return Write{frontier.Dot{Origin: origin, Seq: 1}, 100 + int64(origin), Writer(origin)}
 	}
@@ -185,8 +185,12 @@ func TestOpenADismissedCounterThatAThirdSiteCountedOnIsListedAgain(t *testing.T)
 	grown, _, _ := counter.Apply(Op{Kind: Incr, Delta: 4}, at(3))
 	backup, merged := Join(set, counter).Conflicts(nil)[0], Join(set, grown)
 	_, dismissal, _ := merged.Dismiss(nil, merged.Conflicts(nil)[0].Version, at(4))
-	if _, _, status := adopt(t, merged, []Sibling{dismissal}, backup, at(5)); status != Applied {
-		t.Error("it is skipped: this bug is mended, so take it off the known issues")
+	unrelated, _, _ := State{}.Apply(Op{Kind: Incr, Delta: 5}, at(2))
+	for _, dismissals := range [][]Sibling{nil, {dismissal}} {
+		_, _, own := adopt(t, merged, dismissals, backup, at(5))
+		if _, _, other := adopt(t, merged, dismissals, Join(set, unrelated).Conflicts(nil)[0], at(5)); own != Skipped || other != Applied {
+			t.Errorf("with %d dismissals, its own earlier stage is %v, and another mesh's counter %v", len(dismissals), own, other)
+		}
 	}
 }
 

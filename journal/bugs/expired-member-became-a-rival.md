@@ -1,4 +1,4 @@
-# An expired member became a conflict at its key's next `DEL` (partly open)
+# An expired member became a conflict at its key's next `DEL`
 
 **Found by** a model-run tester of collections.
 
@@ -12,4 +12,14 @@
 
 **Cost.** None.
 
-**Left.** A second expiry still does it, since a head has one set of expired records: `TestOpenAnExpiredMemberBecomesAConflictAtTheNextExpiry`.
+## At the next expiry
+
+A second expiry did the same, since a head had one set of expired records.
+
+**Fix.** When heads unite, the records that only one side has seen expire are set apart from the other's members (`setApart`). They leave that set if they come back and expire with the rest. A third island can still part two true rivals, and a store that has listed the loser then [keeps it](listed-member-left-the-list.md).
+
+Noting the records of each expiry would have cost bytes in every limiter's head, with no split.
+
+**Test.** `TestOnlyMembersThatWereShownTogetherAreRivalsAfterAnExpiry`.
+
+**Cost.** It needs feature level 2. A head that has had such a merge has up to 16 more ranges.

@@ -6,7 +6,7 @@
 
 **Cause.** Of heads that unite, the longest life counts. The south's head did not say that the `DEL` had seen all its members.
 
-**Fix.** A write that adds no member names the last ones that may have. A head whose adds are all deleted, or are all earlier than a delete that beats them, keeps no key in being and gives no deadline (`record/hollow.go`). So a `PERSIST` of the old set is mended too.
+**Fix.** A write that adds no member names the last ones that may have. A head whose adds are all deleted, or are all earlier than a delete that beats them, keeps no key in being and gives no deadline (`record/hollow.go`). So a `PERSIST` of the old set is mended too, and so is a set that was emptied by removals, if it began after its key's last expiry.
 
 **Test.** `TestAHeadWithNoMemberLeftGivesNoDeadline`.
 

@@ -68,7 +68,7 @@ Two changes were tried later.
 | No read keeps a passing value | The open test held. But `TestALoserStaysUntilItIsResolvedOrAged` failed at its eighth history: a value that an app had listed left the list. |
 | A read that only counts keeps none | Kept. `ATOLL.GET` and `ATOLL.CONFLICTED` show no loser, so nothing is taken back. Needless conflicts went from 5 of 6 runs to 0 of 6 (`TestCountingConflictsInAMergeKeepsNoReplacedValue`). A count can now fall during a merge. |
 
-It stays open for `ATOLL.CONFLICTS`. The keeper cannot know that a successor is on its way, so it would have to refuse that command for the whole merge.
+It then stayed open for `ATOLL.CONFLICTS`, until [a later fix](../bugs/passing-loser-stayed-listed.md).
 
 ## After the last fixes
 

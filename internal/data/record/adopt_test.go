@@ -201,3 +201,19 @@ func TestAConflictIsAdoptedFromAMeshWhoseClockWasSetBack(t *testing.T) {
 		t.Errorf("it gave %v, %v", loser, ok)
 	}
 }
+
+// No tally is left as the backup had it.
+func TestOpenADismissedCounterThatTwoSitesCountedOnIsListedAgain(t *testing.T) {
+	at := func(origin frontier.Origin, seq uint64) Write {
+		return Write{frontier.Dot{Origin: origin, Seq: seq}, 100 + int64(origin), Writer(origin)}
+	}
+	set, _, _ := State{}.Apply(Op{Kind: Set, Value: []byte("50")}, at(1, 1))
+	counter, _, _ := State{}.Apply(Op{Kind: Incr, Delta: 3}, at(2, 1))
+	grown, _, _ := counter.Apply(Op{Kind: Incr, Delta: 4}, at(2, 2))
+	grown, _, _ = grown.Apply(Op{Kind: Incr, Delta: 5}, at(3, 1))
+	merged := Join(set, grown)
+	_, dismissal, _ := merged.Dismiss(nil, merged.Conflicts(nil)[0].Version, at(4, 1))
+	if _, _, status := adopt(t, merged, []Sibling{dismissal}, Join(set, counter).Conflicts(nil)[0], at(5, 1)); status != Applied {
+		t.Error("it is skipped: this bug is mended, so take it off the known issues")
+	}
+}

@@ -38,6 +38,7 @@ func (c *Client) wholeList(ctx context.Context, key string, reply Reply) ([]Conf
 
 // wholeDump takes the first page that command gave, and reads the rest. Pages go from the least versions
 // to the greatest, so a value that is displaced meanwhile is in a later one. The last has the value.
+// A collection's go member by member.
 func (c *Client) wholeDump(ctx context.Context, key string, page Reply, command ...any) (Dump, error) {
 	d := Dump{Key: key}
 	var lists [][]Conflict
@@ -56,6 +57,7 @@ func (c *Client) wholeDump(ctx context.Context, key string, page Reply, command 
 			slices.Reverse(lists)
 			d.Value, d.Exists = parts[0].(string)
 			d.Conflicts, d.Partial = slices.Concat(lists...), len(parts) > 3 && parts[3] == int64(1)
+			slices.SortStableFunc(d.Conflicts, func(a, b Conflict) int { return strings.Compare(b.Version, a.Version) })
 			if len(parts) > 4 {
 				d.ExpiresAt = deadlineOf(parts[4])
 			}

@@ -240,7 +240,7 @@ func (c *conn) inspect(args [][]byte) {
 	if info.Partial {
 		info.Err = errOnItsWay
 	}
-	if info.Err != nil && info.Err != cache.ErrHistoryUnknown {
+	if info.Err != nil && info.Err != cache.ErrHistoryUnknown && info.Err != store.ErrTooLong {
 		c.refuseRead(info.Err)
 		return
 	}

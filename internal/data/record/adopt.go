@@ -151,7 +151,9 @@ func (s State) outgrew(loser *Sibling, archived []Sibling) bool {
 	}
 	count := loser.increments()
 	byItsNode := slices.DeleteFunc(slices.Concat(s.siblings, archived), func(a Sibling) bool { return !neverSet(a) || a.dismisses() || a.Writer != loser.Writer })
-	isLast := slices.ContainsFunc(byItsNode, func(a Sibling) bool { return a.Stamp == loser.Stamp && (a.sameVersion(loser) || a.increments() < count) })
+	isLast := slices.ContainsFunc(byItsNode, func(a Sibling) bool {
+		return a.Stamp == loser.Stamp && (a.sameVersion(loser) || a.increments() < count)
+	})
 	hasIt := func(a Sibling) bool {
 		return isLast || len(byItsNode) == 0 && a.Stamp >= loser.Stamp && len(a.tallies) <= maxTalliesTried && addUpTo(a.tallies, count, loser.total())
 	}

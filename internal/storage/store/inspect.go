@@ -22,7 +22,8 @@ const conflictOverhead = 24
 type Part struct {
 	Guards bool // the app may make a write depend on the version
 	Count  bool // only how many there are
-	// Paged asks for the least versions after After, as many as fit and at least one.
+	any    bool // that count may stop once it is not 0
+	// Paged asks for the least versions after After, as many as fit and at least one. A collection's go member by member.
 	Paged bool
 	After string
 	Room  int // bytes; 0 for no limit
@@ -134,7 +135,7 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 	if record.IsRow(key) {
 		i.underHead(key, n)
 	} else if s.suspectFrom(n, key, "") != nil {
-		i.members = new(memberConflicts)
+		i.beginMembers(key)
 	}
 	i.Shares = i.State.UnitsBySite()
 	if i.listing = i.State; i.holdsBack() {

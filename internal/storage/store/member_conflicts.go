@@ -8,12 +8,24 @@ import (
 )
 
 // A collection's conflicts are those of its own key, and those of its rows. An Inspection reads the rows' one after another.
+// Pages go in that order too, so each reads only its own rows.
 type memberConflicts struct {
 	next    string // the least key of a row that it has yet to read
+	after   string // the version in that row at which the last page has ended
 	row     []byte
 	current *Inspection // of that row
-	ceiling string      // if set, greater versions are for a later page
 	size    int
+}
+
+// A count or a whole list ends with ErrTooLong after so much Work on members, or else it would outlast its command. Pages have no such limit.
+const maxCountWork, maxListWork = 100_000, 400_000
+
+// beginMembers finds the row at which a page goes on.
+func (i *Inspection) beginMembers(key []byte) {
+	i.members = new(memberConflicts)
+	if version, t, name := record.SplitMemberVersion(i.part.After); t != record.TypeString {
+		i.members.next, i.members.after, i.ownDone = string(record.AppendRowKey(nil, t, key, name)), version, true
+	}
 }
 
 // Turn does some of the work, and reports whether none is left. It may read the disk.
@@ -23,13 +35,14 @@ func (i *Inspection) Turn() (done bool) {
 		if i.ownDone = i.ownTurn(); !i.ownDone || m == nil {
 			return i.ownDone
 		}
-		if m.size = i.Size(); i.More {
-			m.ceiling = i.Conflicts[0].Version
-		}
+		m.size = i.Size()
+		slices.Reverse(i.Conflicts)
 	}
 	for until := i.work + turnBlocks*blockWork; i.members != nil && i.Err == nil; m.current = nil {
-		if m.current == nil && !i.beginMember() {
-			i.trimMembers()
+		if m.current == nil && (i.More || i.part.any && i.Count > 0 || !i.beginMember()) {
+			if slices.Reverse(i.Conflicts); !i.part.Paged {
+				slices.SortFunc(i.Conflicts, func(a, b record.Conflict) int { return strings.Compare(b.Version, a.Version) })
+			}
 			i.members = nil
 			break
 		}
@@ -55,8 +68,11 @@ func (i *Inspection) beginMember() bool {
 	}
 	m.row = s.suspectFrom(snapshot, i.key, m.next)
 	if stripe.RUnlock(); m.row != nil {
+		if string(m.row) != m.next {
+			m.after = ""
+		}
 		m.next = string(m.row) + "\x00"
-		m.current = s.BeginInspection(m.row, Part{Count: i.part.Count, Snapshot: i.part.Snapshot, Now: i.part.Now})
+		m.current = s.BeginInspection(m.row, Part{Count: i.part.Count, After: m.after, Snapshot: i.part.Snapshot, Now: i.part.Now})
 	}
 	return m.row != nil
 }
@@ -92,27 +108,21 @@ func (s *Store) suspectFrom(snapshot int, key []byte, from string) (least []byte
 
 func (i *Inspection) addMember(row *Inspection) {
 	m := i.members
-	i.Err, i.Count, i.work = row.Err, i.Count+row.Count, i.work+row.work+1
+	i.Err, i.Count, i.work, m.after = row.Err, i.Count+row.Count, i.work+row.work+1, ""
 	t, _, name := record.SplitRowKey(m.row)
-	for _, c := range row.Conflicts {
-		if c.Version = record.MemberVersion(c.Version, t, name); c.Version > i.part.After && (m.ceiling == "" || c.Version < m.ceiling) {
-			i.Conflicts, m.size = append(i.Conflicts, c), m.size+sizeOfConflict(c)
+	for _, c := range slices.Backward(row.Conflicts) {
+		c.Version = record.MemberVersion(c.Version, t, name)
+		if m.size += sizeOfConflict(c); i.part.Room > 0 && m.size > i.part.Room && len(i.Conflicts) > 0 {
+			i.More = true
+			break
 		}
+		i.Conflicts = append(i.Conflicts, c)
 	}
-	if i.part.Room > 0 && m.size > 2*i.part.Room {
-		i.trimMembers()
+	tooLong := i.More || i.part.Room > 0 && i.work > maxListWork
+	if i.part.Count {
+		tooLong = i.work > maxCountWork
 	}
-}
-
-// trimMembers sorts the conflicts, and keeps the least versions that fit.
-func (i *Inspection) trimMembers() {
-	m := i.members
-	slices.SortFunc(i.Conflicts, func(a, b record.Conflict) int { return strings.Compare(b.Version, a.Version) })
-	for i.part.Room > 0 && m.size > i.part.Room && len(i.Conflicts) > 1 {
-		m.size -= sizeOfConflict(i.Conflicts[0])
-		i.Conflicts, i.More, m.ceiling = i.Conflicts[1:], true, i.Conflicts[1].Version
-	}
-	if i.More && !i.part.Paged {
+	if tooLong && !i.part.Paged && !i.part.any {
 		i.Err, i.More = ErrTooLong, false
 	}
 }

@@ -39,7 +39,7 @@ func (s *Search) Done() bool { return len(s.suspects) == 0 }
 func (s *Search) Turn() (done bool) {
 	for until := s.work + turnBlocks*blockWork; !s.Done() && s.work < until; s.current = nil {
 		if s.current == nil {
-			s.current = s.store.BeginInspection(s.suspects[0].Key, Part{Count: true})
+			s.current = s.store.BeginInspection(s.suspects[0].Key, Part{Count: true, any: true})
 		}
 		if !s.current.Turn() {
 			break

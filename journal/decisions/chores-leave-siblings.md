@@ -43,4 +43,6 @@ A state's count now includes the siblings that come before their log's last dot,
 
 Two sites that meet may find the key overdue, or with no member. Apps can read it then, so the host must end it, and that record replaces the heads. `TestOpenAKeyThatEndsBetweenTwoMeetingsKeepsOtherMembers` has one story of each kind.
 
+A member that was counted from nothing is archived at once even while a node is away, so its loss is final too. Its conflict's version depends on the head, to keep it apart from a later count on the same base. While such rows waited, each `DEL` gave their conflicts [another version](../bugs/lost-counters-conflict-changed-its-version.md).
+
 An app's write between two meetings also settles what it has seen. That is another history, not another order.

@@ -208,6 +208,11 @@ func (h *Head) eraOfLost(a *base) int64 {
 	return int64(Digest(a.era).With(h.deleted.Len()).With(uint64(h.deletedAt))>>16) | 1<<48
 }
 
+// CountsFromNothing reports whether a row has a write whose conflict would have such an era. That is fixed only once it is archived.
+func (s State) CountsFromNothing() bool {
+	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.exists() && !a.base.exists })
+}
+
 // Awaits reports whether another island may yet bring a hidden write of a row back, or make a conflict of it.
 func (h *Head) Awaits(t Type, row State) bool {
 	if t == TypeShelf {

@@ -51,9 +51,10 @@ func TestTheOrderOfMeetingsDecidesNoMembersLoss(t *testing.T) {
 	}
 }
 
-// Two sites that meet must end a key that is overdue or has no member between them, since apps may read it.
+// Two sites that meet must end a key that is overdue or has no member between them, since apps may read it. They archive a lost count from nothing too.
 func TestOpenAKeyThatEndsBetweenTwoMeetingsKeepsOtherMembers(t *testing.T) {
 	for story, want := range map[string][]writeSet{
+		"a add zset h; b put stream; c put zset g; c meets a; c put zset f":                                                                           {12, 13},
 		"b put hash g; c put hash g; a meets c; a DEL; c remove hash g":                                                                               {0, 1},
 		"a put zset f; b put zset f; a meets b; b EXPIRE 15; b meets a; a add zset g; c meets b; b add zset g; a waits 20; a reads; b reads; c reads": {0, 14},
 	} {

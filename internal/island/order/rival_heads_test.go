@@ -1,6 +1,7 @@
 package order
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -80,5 +81,19 @@ func TestOnlyMembersThatWereShownTogetherAreRivalsAfterAnExpiry(t *testing.T) {
 				t.Errorf("%s lists %d of a%s, want %d", steps, a.listed, kind, listed)
 			}
 		}
+	}
+}
+
+func TestALostCountersConflictKeepsItsVersionWhileANodeIsAway(t *testing.T) {
+	const lost = "a parts; a put hash g; b meets a; b add hash f; a DEL; a meets b; a tidies"
+	versions := func(steps string) (all []string) {
+		a, _ := afterTale(t, steps)
+		for _, c := range a.store.Inspect(mergedKey).Conflicts {
+			all = append(all, c.Version)
+		}
+		return all
+	}
+	if before, after := versions(lost), versions(lost+"; a put hash h; a DEL"); len(before) != 1 || !slices.Equal(before, after) {
+		t.Errorf("the versions %v became %v", before, after)
 	}
 }

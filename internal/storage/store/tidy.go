@@ -113,7 +113,6 @@ func (w *Tidier) visit(m *members, turn *tidyTurn) bool {
 	head := m.head
 	contested := head.Contested || s.history.mayList(key)
 	for ; w.kind < record.Types; w.kind, w.name = w.kind+1, "" {
-		head.Contested = contested && (!w.patient || w.kind == record.TypeShelf) // a shelf is listed only once it is archived
 		for name := range m.hidden[w.kind].From(w.name) {
 			if w.name = name; turn.left <= 0 {
 				return false
@@ -121,6 +120,8 @@ func (w *Tidier) visit(m *members, turn *tidyTurn) bool {
 			row := record.AppendRowKey(nil, w.kind, key, name)
 			state := s.states.lend(&turn.loan, row)
 			turn.left -= 1 + state.Size()/1024
+			// A shelf is listed only once it is archived, and such a count has no lasting version before.
+			head.Contested = contested && (!w.patient || w.kind == record.TypeShelf || state.CountsFromNothing())
 			if !head.Awaits(w.kind, state) && !head.OnlyRepeats(w.kind, state) || m.settled != nil && m.settled.Hides(w.kind, state) {
 				turn.add(head.TidyOp(row))
 			} else if m.awaited == nil {

@@ -20,3 +20,9 @@
 
 - Such a cache may have read a value that had yet to leave its site (`TestOpenACacheOfTheHostsSiteThatCrashesAsItsLinkFailsGoesBack`). To close that, reads of keys just written would have to wait for another site too. That was not built.
 - A node whose disk has failed or stalled serves on, and saves nothing.
+
+## Why no rule at the start closes those two
+
+**The host's site.** In one run the whole site loses its power, with nothing unsent. In the other its link fails, the cache shows one more value, and then the power goes. The cache starts at another site in both, with the same disk, and gets the same packets. The first must serve within 5 s, and the second must not give the old value. Refusing in both was the attempt above. What is left is to hold each read of a value until another site has it, which [fails as it does for an `OK`](../decisions/offsite-ok.md): behind a full link those reads would stop with no fault, or else be let go as now.
+
+**A failed disk.** A cache that crashes just as its disk fails, and one that goes on to show newer values first, leave the same disk. An island that it had left by then hears of neither. So it must show nothing while it cannot save. That was tried, by letting no failed disk stand in for a saved lender. The old value was then refused. But a node with a full disk saved no write and read nothing (`TestAKeeperWithAFullDiskServesThroughAnother`), which breaks the 5 s for one ordinary fault, in order to mend a case that takes three. Four more tests of full and hung disks failed too. It was undone.

@@ -561,3 +561,23 @@ func TestAnOutgrownStandbySettles(t *testing.T) {
 		b.Mend()
 	})
 }
+
+func TestASiteWhoseFullDisksKeptItBehindServesNothingOldOnceItIsCutOff(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("a-0", "k", "old")
+		b.awaitValues("k", "old")
+		for _, m := range b.machines[3:] {
+			b.BreakDisk(m, DiskFull, 25*time.Second)
+		}
+		b.set("a-0", "other", "1")
+		b.Run(2 * time.Second)
+		b.set("a-0", "k", "new")
+		savedAt := b.now
+		b.Run(7 * time.Second)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.neverStale(savedAt, 10*time.Second, "b-0", "b-1", "b-4")
+		b.Do("{do: heal}")
+		b.Run(12 * time.Second)
+	})
+}

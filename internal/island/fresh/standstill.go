@@ -22,7 +22,7 @@ const (
 // so the sum has all that was acknowledged before the round began. That rests on no disk staying failed.
 //
 // A round counts only if every member has answered, and has the same view. While nodes are absent, a member answers only once
-// those are across a real split, in which each side serves what it has. A node dates a round by its own answer to the one before, so no clocks are compared.
+// those are across a real split. It then adds what was due, since its disk may have kept it behind for any time. A node dates a round by its own answer to the one before, so no clocks are compared.
 type Standstill struct {
 	Links interface {
 		Send(peer string, class link.Class, msg []byte)
@@ -120,7 +120,11 @@ func (s *Standstill) Step(now time.Duration, own func() Share) {
 		return
 	}
 	share := own()
-	mine := tally{boots: v.Self.Boot, shown: share.Shown.Union(s.older.Intersect(share.Available).Minus(s.ofPresentHosts()))}
+	owed := s.older.Intersect(share.Available)
+	if v.Absent > 0 {
+		owed = owed.Union(b.Required())
+	}
+	mine := tally{boots: v.Self.Boot, shown: share.Shown.Union(owed.Minus(s.ofPresentHosts()))}
 	if share.Whole {
 		mine.keeper, mine.kept = b.self, share.Held.Len()
 	}
@@ -160,7 +164,8 @@ func tooFewDisks(v *view.View) bool {
 func (s *Standstill) begin(now time.Duration, parent string, round uint64, last tally) {
 	b := s.Barrier
 	v := b.absent.view
-	if last.boots != 0 && last.boots == s.boots && s.answered[0].round == round-2 && s.answered[1].round == round-1 {
+	knowsWhatIsDue := v.Absent == 0 || b.vouched // a failed disk saves no debt
+	if last.boots != 0 && last.boots == s.boots && s.answered[0].round == round-2 && s.answered[1].round == round-1 && knowsWhatIsDue {
 		b.still, b.changes, s.keeper = dated{s.answered[0].at, last.shown}, b.changes+1, ""
 		if last.kept == last.shown.Len() {
 			s.keeper = last.keeper

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
 	"atoll/internal/role/cache"
 	"atoll/test/drill/check"
 )
@@ -80,10 +81,19 @@ func (w *World) Finish() (check.Result, error) {
 	if !converged {
 		w.failf("the nodes did not converge:%s", w.Describe())
 	}
-	for _, m := range w.machines {
-		if m.Running() {
-			w.record.Dumps = append(w.record.Dumps, w.dump(m, since))
+	// The dumps take time. A floor that rises meanwhile changes the versions of missing keys, on one node after another.
+	for tries, steady := 0, false; tries < 3 && !steady; tries++ {
+		if tries > 0 {
+			w.RunUntil(mergeLimit, agreed)
 		}
+		floors := w.floors()
+		w.record.Dumps = nil
+		for _, m := range w.machines {
+			if m.Running() {
+				w.record.Dumps = append(w.record.Dumps, w.dump(m, since))
+			}
+		}
+		steady = slices.Equal(floors, w.floors())
 	}
 	if i := slices.IndexFunc(w.machines, func(m *Machine) bool { return m.Running() && m.Node.Store() != nil }); i >= 0 {
 		w.judgeLogins(w.machines[i].Node.Store())
@@ -143,6 +153,16 @@ func (w *World) Inspect(m *Machine, keys ...[]byte) (answer cache.Answer) {
 		}
 	}
 	return answer
+}
+
+// floors are immutable, so they can be told apart by their addresses.
+func (w *World) floors() (all []*record.Floor) {
+	for _, m := range w.machines {
+		if m.Running() && m.Node.Store() != nil {
+			all = append(all, m.Node.Store().Floor())
+		}
+	}
+	return all
 }
 
 func (w *World) dump(m *Machine, at time.Duration) check.Dump {

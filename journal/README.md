@@ -632,7 +632,7 @@ By the name of the file.
 - [Sweeps while the last fixes came in](bugs/sweeps-during-the-fixes.md)
 - [Sweeps during the fixes for release 0.4](bugs/sweeps-of-0.4.md)
 - [A take, a put and a take in one transaction were never accepted](bugs/take-put-take-was-refused.md)
-- [A site that rejoined over a thin link could not write its own collections](bugs/thin-merge-refused-collection-writes.md)
+- [A site that rejoined over a thin link could not use its own collections](bugs/thin-merge-refused-collection-writes.md)
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
 - [A third island's collection undid an expiry](bugs/third-collection-undid-an-expiry.md)
 - [An uncertain write outlived its session's `DEL` beside a third site's hash (partly open)](bugs/third-sites-hash-dropped-a-doubted-delete.md)

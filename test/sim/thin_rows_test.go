@@ -190,6 +190,36 @@ func TestASiteThatRejoinsOverAThinLinkRunsEveryCommandOnItsOwnCollections(t *tes
 	})
 }
 
+func TestASiteThatRejoinsOverAThinLinkReadsItsOwnCollections(t *testing.T) {
+	onSeeds(t, thinSite, withFarCache(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(6 * time.Second)
+		stop := b.overfill()
+		for _, op := range b.bulk("backlog", 2<<20) {
+			b.save("b-0", op)
+		}
+		b.runs("b-1", "HSET ward beds 1 cots 2; SET text 1")
+		b.runs("a-1", "HSET ward far 3")
+		b.Do("{do: heal}")
+		b.Run(6 * time.Second)
+		b.expectOwnCopy("b-0", false)
+		for i, node := range farNodes {
+			b.runs(node, "HINCRBY ward beds 1")
+			b.wantMembers(node, allOf(record.TypeHash, "ward"), fmt.Sprintf("beds=%d cots=2 far=3", 2+i))
+			b.wantMembers(node, field("ward", "cots"), "=2")
+		}
+		b.stillMerging("a-0", "b-0")
+		b.Do("{do: split, sides: [[a], [b]]}")
+		stop()
+		b.Run(9 * time.Second)
+		for _, node := range farNodes {
+			b.wantMembers(node, allOf(record.TypeHash, "ward"), "beds=4 cots=2 far=3")
+		}
+		b.healFarSite()
+	})
+}
+
 // members is what a node gives for a query, or "refused".
 func (b bench) members(node string, q *collection.Query) string {
 	text := "refused"

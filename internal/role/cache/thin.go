@@ -61,6 +61,9 @@ func (f *Front) sendIfRoom(now time.Duration, j *job) bool {
 	info, _ := f.Links.Peer(f.source.Node)
 	switch room := f.hasRoom(j); {
 	case j.claim.Seq > 0: // its write would end uncertain
+	case f.readsOwnRows(j):
+		f.readAtHost(now, j)
+		return true
 	case j.tooLateToCross(now, info.RTT), j.ops == nil && !room && j.queued(now):
 		f.end(now, j, refusal(LinkFull))
 		return true

@@ -14,4 +14,4 @@
 
 **Cost.** In a mesh with a stock, each keeper asks for one more settlement when a cache is new. A holder that is rolled back by a disk snapshot trusts its old list, and so can miss a take that only an absent cache has (`TestOpenAHoldersSnapshotMissesATakeThatOnlyACacheHas`). A plain copy of a folder drops the list.
 
-**Left.** An absent keeper still locks them. It may be the other half of an island that took the units.
+**Left.** An absent keeper still locks them. It may be the other half of an island that took the units. A trial excused keepers that had never led, too. It gave the same 4 units out twice, once the others were rolled back by snapshots (`TestARestartedHolderWaitsForAKeeperThatHasNeverLed`). They then have the disks that a power cut before the take would have left, so no rule can open the stock only in that run.

@@ -46,4 +46,4 @@ A trial build made every read with no token wait for a proof from after it came.
 | The `demo` drill: a read at p50, p99 | 2.5 ms, 0.4 s | 151 ms, 1.9 s |
 | Its refused reads | 0.01% | 0.97% |
 
-Every promise of the drill held in both, and the first ran on busier cores. So the cure works, at that price. Nodes do not yet tell each other their clients' addresses, which would confine it to such apps. That part was not built, and remains to try.
+Every promise of the drill held in both, and the first ran on busier cores. So the cure works, at that price. Nodes do not yet tell each other their clients' addresses, which would confine it to such apps. That part was not built. Where nodes share a machine it is this very trial. And it cannot be complete: an app that reaches two nodes from two addresses, as through NAT, sends what two apps would.

@@ -51,6 +51,28 @@ func TestARestartedHolderWaitsForACacheThatHasStoodBy(t *testing.T) {
 	})
 }
 
+// The nodes in reach have the disks that a power cut before the take would have left. Site c has never led.
+func TestARestartedHolderWaitsForAKeeperThatHasNeverLed(t *testing.T) {
+	t.Parallel()
+	unjudged(t, threeSites, idle(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.save("a-0", record.SupplyOp(stockKey, record.Delivery{Site: "b", Units: 4}))
+		b.Run(3 * time.Second)
+		rolledBack := b.machines[:6]
+		for _, m := range rolledBack {
+			m.oldDisk = m.Disk.Clone()
+		}
+		b.expectTake("c-0", 4, record.Applied)
+		b.killAll(rolledBack...)
+		b.Do("{do: split, sides: [[c], [rest]]}")
+		b.startAll(scenario.DiskOld, rolledBack...)
+		b.Run(15 * time.Second)
+		b.expectTake("a-0", 4, record.NoShare)
+		b.Do("{do: heal}")
+		b.awaitValues(string(stockKey), "0")
+	})
+}
+
 // See journal/bugs/absent-cache-locked-shares.md.
 func TestOpenAHoldersSnapshotMissesATakeThatOnlyACacheHas(t *testing.T) {
 	withStock(t, func(b bench) {

@@ -101,7 +101,7 @@ func TestOnlyANodeCanPutAFloorFarAhead(t *testing.T) {
 	}
 }
 
-// It joins tokens as this one does, but reads only the first range of the ID's origin, where a seal follows.
+// It knows no seal, and takes only the floor of a token from IFLOST.
 func TestAnOldGoClientsDoubtFromAClockThatIsAheadIsTakenOn(t *testing.T) {
 	cfg := Config{TokenNames: onlyName(secret.Mesh{1})}
 	f, fast := start(t, cfg), start(t, cfg)

@@ -163,11 +163,7 @@ func (c *conn) token(args [][]byte) {
 	meshTime := c.server.backend.MeshTime(c.now)
 	taken = taken.Aged(meshTime).UsedAt(uint32(c.server.cfg.Node), process, meshTime)
 	taken = c.sealed(taken)
-	given := taken.Join(session.Token{Process: process, There: c.seen})
-	if c.ceiling != 0 && c.server.backend.Level().Mesh >= level.Doubts.Level { // it vouches for the token from IFLOST
-		given = given.ForOldClients()
-	}
-	token, err := encodeToken(mesh, given)
+	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
 	if err != nil {
 		c.out.Error("ERR " + err.Error())
 		return
@@ -182,7 +178,7 @@ func (c *conn) token(args [][]byte) {
 // floor is above it. An app that gets no answer to them is then as safe as after UNCERTAIN.
 func (c *conn) tokenIfLost() {
 	c.taken.ID, c.ceiling = c.sessionID(), c.server.ceilingAt(c.now)
-	c.taken.Seal = c.sealed(session.Token{Floor: c.ceiling, Seal: c.taken.Seal}).Seal
+	c.taken.Seal = c.sealed(session.Token{Floor: c.ceiling, Seal: c.taken.Seal}).Seal // an old client keeps only the ordinary token's
 	c.out.Bulk(c.sealed(c.taken.IfLost(c.ceiling)).WithWait(c.waitFor(c.taken.Floor)).Text(c.meshName()))
 }
 

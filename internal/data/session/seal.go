@@ -29,20 +29,19 @@ func SealOf(key string, meshTime int64) Seal {
 
 func (s Seal) time() int64 { return int64(s&^sealMark>>32) << sealStepBits }
 
-// A Go client of 0.4.0 drops a seal, but keeps the highest floor under each name in Overwrites. So a seal also
-// travels as two of those, each with its time above one half of its MAC. They are higher than any real floor.
+// A Go client of 0.4.0 keeps the highest floor under each name in Overwrites. So a seal travels as
+// two of those, each with its time above one half of its MAC. They are higher than any real floor.
 const (
 	sealHalf, otherSealHalf = 1, 2 // their hashes
 	halfBits, halfShift     = 16, 20
 )
 
-// ForOldClients is t with its seal in that form. Only Text may follow.
-func (t Token) ForOldClients() Token {
-	if time := int64(t.Seal&^sealMark>>32) << halfShift; time != 0 {
-		t.Overwrites = Overwrites(Floors(t.Overwrites).with(KeyFloor{sealHalf, time | int64(uint16(t.Seal>>halfBits))}, KeyFloor{otherSealHalf, time | int64(uint16(t.Seal))}))
-		t.Seal = 0
+func (s Seal) halves() Floors {
+	time := int64(s&^sealMark>>32) << halfShift
+	if time == 0 {
+		return nil
 	}
-	return t
+	return Floors{{sealHalf, time | int64(uint16(s>>halfBits))}, {otherSealHalf, time | int64(uint16(s))}}
 }
 
 // sealOfHalves is 0 unless both are there.

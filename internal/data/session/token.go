@@ -38,7 +38,7 @@ const maxKeys = 128
 // NewID makes a session's ID from random bits.
 func NewID(random uint64) uint64 { return max(random>>1, 1) }
 
-// SealableID is NewID, but leaves room above it for a Seal.
+// SealableID is NewID, but leaves room above it for the words of Dropped.
 func SealableID(random uint64) uint64 { return NewID(random >> 1) }
 
 // Turn is the session's part of its next request's turn. The app's node adds the times, and RaiseKey the floors of its keys.
@@ -161,7 +161,7 @@ func (t Token) Append(b []byte) []byte {
 	if t.ID != 0 {
 		elsewhere = elsewhere.Union(frontier.Of(frontier.Range{Origin: idOrigin, First: t.ID, Last: t.ID}))
 	}
-	for _, word := range append(slices.Clip(t.Dropped), uint64(t.Seal)) {
+	for _, word := range t.Dropped {
 		if t.ID != 0 && t.ID < word { // earlier releases read only the first range of this origin
 			elsewhere = elsewhere.Add(frontier.Range{Origin: idOrigin, First: word, Last: word})
 		}
@@ -173,7 +173,7 @@ func (t Token) Append(b []byte) []byte {
 	for _, k := range t.Left {
 		keys = append(keys, frontier.Range{Origin: moveOrigins + frontier.Origin(k.Key), First: 1, Last: uint64(k.Floor)})
 	}
-	for _, k := range t.Overwrites {
+	for _, k := range Floors(t.Overwrites).with(t.Seal.halves()...) {
 		keys = append(keys, frontier.Range{Origin: overwriteOrigins + frontier.Origin(k.Key), First: 1, Last: uint64(k.Floor)})
 	}
 	for _, k := range t.Keys {
@@ -190,7 +190,7 @@ func ReadToken(r *wire.Reader) Token {
 		switch {
 		case span.Origin < nodeOrigin:
 			t.Elsewhere = append(t.Elsewhere, span)
-		case span.Origin == idOrigin && t.ID != 0 && Seal(span.First) >= sealMark:
+		case span.Origin == idOrigin && t.ID != 0 && Seal(span.First) >= sealMark: // as builds before 0.5.0 had it
 			t.Seal = Seal(span.First)
 		case span.Origin == idOrigin && t.ID != 0 && span.First >= droppedMark:
 			t.Dropped = t.Dropped.with(span.First)

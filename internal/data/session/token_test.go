@@ -99,3 +99,13 @@ func TestATokenKeepsItsLatestOverwritesWhateverTheirAge(t *testing.T) {
 		}
 	}
 }
+
+// The Go client sends its token with each call unless that is the text which its node last gave.
+func TestASealedTokenReadsBackAsTheSameText(t *testing.T) {
+	const now = 1_800_000_000_000
+	given := Token{ID: 1, Floor: now}.Overwrote([]byte("k")).Sealed("key", now)
+	read, _, err := Parse(given.Text(7))
+	if err != nil || read.Seal != given.Seal || given.Seal == 0 || string(Token{}.Join(read).Text(7)) != string(given.Text(7)) {
+		t.Errorf("%+v is read as %+v: %v", given, read, err)
+	}
+}

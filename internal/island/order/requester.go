@@ -28,6 +28,8 @@ type RequesterConfig struct {
 	Doubts  Doubts
 	// SendUp sends msg towards the elected node.
 	SendUp func(now time.Duration, msg []byte)
+	// Saved, if set, hears of each request that is about to get that answer.
+	Saved func(ops []record.Op)
 }
 
 // A Requester takes this node's writes to the host and answers them from the
@@ -169,7 +171,9 @@ func (q *Requester) answerFrom(now time.Duration, c *call, o Outcome, batch fron
 		q.open--
 		q.openBytes -= c.size
 		if q.allowances.add(c.Writer, -c.size); o.Fate == Saved {
-			q.allowances.saved += c.size
+			if q.allowances.saved += c.size; q.Saved != nil {
+				q.Saved(c.Ops)
+			}
 		}
 		q.Floors.Note(c.cameAt, q.now, c.session(), c.Ops, o)
 		if !q.offsite.hold(now, c.Request, o, batch) {

@@ -84,29 +84,30 @@ type Node struct {
 	writer record.Writer
 	err    error // fatal
 
-	links     *link.Endpoint
-	mesh      *view.Mesh
-	replica   *replica.Replica
-	elector   *election.Elector
-	standing  *election.Standing
-	health    health.Monitor
-	granter   *credit.Granter
-	requester *order.Requester
-	feed      *feed.Feed
-	merger    *merge.Merger
-	scout     *merge.Scout
-	relay     *fresh.Relay
-	lease     *fresh.Lease
-	barrier   *fresh.Barrier
-	boot      uint64
-	clock     *fresh.Clock
-	front     *cache.Front
-	desk      *cache.Desk
-	keeping   keeping
-	role      leaf.Role
-	sentTo    cache.Source // its commands, at the last whole pass
-	room      roominess
-	expiry    expiry
+	links       *link.Endpoint
+	mesh        *view.Mesh
+	replica     *replica.Replica
+	elector     *election.Elector
+	standing    *election.Standing
+	health      health.Monitor
+	granter     *credit.Granter
+	requester   *order.Requester
+	feed        *feed.Feed
+	merger      *merge.Merger
+	scout       *merge.Scout
+	relay       *fresh.Relay
+	lease       *fresh.Lease
+	barrier     *fresh.Barrier
+	boot        uint64
+	clock       *fresh.Clock
+	front       *cache.Front
+	desk        *cache.Desk
+	keeping     keeping
+	role        leaf.Role
+	shownRowsAt time.Duration // see stepShownRows
+	sentTo      cache.Source  // its commands, at the last whole pass
+	room        roominess
+	expiry      expiry
 	retries
 	standstill fresh.Standstill
 	surveyor   survey.Surveyor
@@ -235,7 +236,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 }
 
 func (n *Node) wireDataPath(now time.Duration) {
-	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp})
+	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp, Saved: n.noteShownRows})
 	n.requester.Floors.Own = n.writer
 	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
 		Owed: n.readsWaitFor, Synced: n.standbyHas, Above: n.comesFromAbove})

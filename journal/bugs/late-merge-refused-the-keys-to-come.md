@@ -14,7 +14,9 @@
 
 **Cost.** Such a read can take up to 1 s before it is refused. A node pulls four keys at once and 16 KiB a second. If a split then cuts the merge, a pulled key of an `MSET` is out of step with the others.
 
-**Left.** Members of collections, histories, scans and backups still wait for the merge. So does a keeper whose disk has filled in it.
+**What the first fix broke.** It pulled heads too. A model-run tester found that `EXISTS` then gave 1 for a set that the two sides had emptied between them (`test/cases/record/late-merge-says-an-emptied-set-exists.py`). The host now logs no head for a pull, and the read is refused (`TestAPullNeitherShowsNorBringsAHeadWithoutItsRows`).
+
+**Left.** Collections, histories, scans and backups still wait for the merge. So does a keeper whose disk has filled in it.
 
 ## Keys that a split leaves out of step
 

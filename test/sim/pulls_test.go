@@ -76,3 +76,29 @@ func TestPullsLeaveTheLinkToOtherWrites(t *testing.T) {
 		b.Do("{do: link, name: ab, mbit: 50}")
 	})
 }
+
+func TestAPullNeitherShowsNorBringsAHeadWithoutItsRows(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.runs("a-1", "SADD jobs x y")
+		b.inMidMerge(func() {
+			for _, op := range b.bulk("more", 12<<20) {
+				b.save("b-0", op)
+			}
+			b.runs("a-1", "SREM jobs x")
+			b.runs("b-1", "SREM jobs y; HSET ward beds 1")
+		})
+		b.Run(mergeLimit + 2*time.Second)
+		for _, node := range []string{"a-1", "a-2"} {
+			if b.exists(node, "jobs") == "yes" || b.exists(node, "ward") == "no" {
+				b.t.Error(node, "is wrong about whether a collection exists")
+			}
+		}
+		b.stillMerging("a-0", "b-0")
+		if b.cutMergeShort(); b.exists("a-1", "ward") != "no" {
+			b.t.Error("a hash with no field exists in the split")
+		}
+		b.Do("{do: link, name: ab, mbit: 50}")
+		b.Do("{do: heal}")
+	})
+}

@@ -25,8 +25,23 @@ func (s *sequencer) living(st *step) record.State {
 	return next
 }
 
+// stringsOnly, as the condition of an End, keeps it from logging a head ahead of its rows. An earlier release ignores that.
+const stringsOnly = record.Derived
+
+// Pulls change nothing, but have the host log what a merge has made of some keys. A collection's result is OtherType.
+func Pulls(keys [][]byte) (ops []record.Op) {
+	for _, key := range keys {
+		ops = append(ops, record.Op{Kind: record.End, Key: key, Cond: stringsOnly})
+	}
+	return ops
+}
+
 // end logs a key's state if that is not due, since a reader that asked may lack its later deadline.
 func (s *sequencer) end(st *step) record.Result {
+	if st.op.Cond == stringsOnly && s.state(st).HasHead() {
+		s.add(st.op.Key, record.State{}, nil)
+		return record.Result{Status: record.OtherType}
+	}
 	dot := s.builder.Next()
 	if state := s.living(st); s.builder.Next() == dot {
 		s.add(st.op.Key, state.Clone(), nil)

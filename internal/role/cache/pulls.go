@@ -31,15 +31,20 @@ type pulledKeys struct {
 type pull struct {
 	records frontier.Frontier
 	open    bool
+	isHead  bool
 	retryAt time.Duration
 }
 
-// pullable reports whether j reads only the states of its keys. A version can do without its history, unless it is a collection's.
+// pullable reports whether j reads only the states of its keys. A version can do without its history.
+// Whether a collection exists depends on its rows, so no head is pulled.
 func (f *Front) pullable(j *job) bool {
 	if j.query != nil || j.queries != nil || j.claim.Seq > 0 || len(j.keys) > mostPullKeys || f.Remote() && j.hops > 0 {
 		return false
 	}
-	return !j.conflicts || j.part.Guards && !f.Remote() && !slices.ContainsFunc(j.keys, func(key []byte) bool { return f.Replica.Store().State(key).HasHead() })
+	isHead := func(key []byte) bool {
+		return f.pulled[string(key)].isHead || f.Replica.Store().State(key).HasHead() || f.servedState(key).HasHead()
+	}
+	return (!j.conflicts || j.part.Guards && !f.Remote()) && !slices.ContainsFunc(j.keys, isHead)
 }
 
 // sparedByPulls is the part of late that would change nothing in the states of j's keys, beside what spared gives for each.
@@ -86,11 +91,12 @@ func (f *Front) pull(now time.Duration, keys [][]byte) bool {
 	if f.pulling += len(wanted); !f.Remote() { // it shows nothing, so it need pass no floor
 		write = f.Requester.Submit
 	}
-	write(now, &order.Request{Ops: record.EndOps(wanted), Writer: record.WriterOf(f.ID), Deadline: now + giftWait, Done: func(o order.Outcome) {
+	write(now, &order.Request{Ops: order.Pulls(wanted), Writer: record.WriterOf(f.ID), Deadline: now + giftWait, Done: func(o order.Outcome) {
 		f.pulling -= len(wanted)
-		for _, key := range wanted {
+		for i, key := range wanted {
 			p, bytes := pull{records: all[string(key)].records, retryAt: f.now + floorWait}, pullRate
 			if o.Fate == order.Saved && epoch == f.Barrier.Following().Epoch {
+				p.isHead = o.Results[i].Status == record.OtherType
 				p.records = p.records.Union(asked.Intersect(f.askable().Union(f.Held())))
 				bytes = len(key) + giftOverhead + max(f.servedState(key).Size(), f.Replica.Store().State(key).Size())
 			}

@@ -6,7 +6,9 @@
 
 **Cause.** A read of new entries goes on in a merge, with whatever the host has. That is right for the host's own side, whose reads may miss the other's writes. But this app's node had the entries.
 
-**Fix.** If the app's node has records of the stream that the host lacks, the group gives neither nil nor an entry of the merge's own until it knows that it skips nothing. No row says where a run ends, so the sample of a large stream is now its newest entry. If the group has had all up to that, it goes on as before. If not, it needs the whole stream: a small one is fetched, and a large one gets `TRYAGAIN`. A blocked consumer waits, as a blocked reader does.
+**Fix.** If the app's node has records of the stream that the host lacks, the group gives neither nil nor an entry of the merge's own until it knows that it skips nothing. No row says where a run ends, so the sample of a large stream is now the last entry of each run that the merge is bringing. If the group has had all up to those, it goes on as before. If not, it needs the whole stream: a small one is fetched, and a large one gets `TRYAGAIN`. A blocked consumer waits, as a blocked reader does.
+
+**A first try** sampled only the newest entry. A tester showed that any live producer hid the backlog, since that entry was soon one of the host's own (`record/group-misses-own-entries-behind-a-newer-one`).
 
 **Not chosen.** Refusing whenever the app's node has more would also stop a consumer that had kept up in the split, which is the usual case.
 

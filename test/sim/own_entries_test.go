@@ -14,7 +14,7 @@ func TestAGroupInAMergeSkipsNoEntryThatItsAppsNodeHas(t *testing.T) {
 	const next = "XREADGROUP GROUP g ann COUNT 1 STREAMS K >"
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
 		on := func(key, commands string) string { return strings.ReplaceAll(commands, " K ", " "+key+" ") }
-		keys := []string{"small", "large", "drained"}
+		keys := []string{"small", "large", "drained", "busy"}
 		for _, key := range keys {
 			b.runs("b-0", on(key, "XGROUP CREATE K g 0 MKSTREAM"))
 		}
@@ -50,6 +50,10 @@ func TestAGroupInAMergeSkipsNoEntryThatItsAppsNodeHas(t *testing.T) {
 			if got += " " + gives("b-0", key); got != want {
 				b.t.Errorf("the %s stream gives %q, want %q", key, got, want)
 			}
+		}
+		b.runs("b-0", on("busy", "XADD K * n fresh"))
+		if b.Run(500 * time.Millisecond); gives("b-0", "busy") != "" {
+			b.t.Error("an entry of the merge's own has hidden the backlog")
 		}
 		if got := gives("a-1", "large"); got == "" {
 			b.t.Error("the host's own side is refused")

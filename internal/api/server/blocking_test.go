@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +30,16 @@ func TestABlockedConsumerWaitsOutAMerge(t *testing.T) {
 		f.upgraded.Store(true)
 		f.expiry.Reason, f.stalled, f.early = reason, true, 100*time.Millisecond
 		within(t, 700*time.Millisecond, 10*time.Second, func() { f.dial().script(next, "-TRYAGAIN...") })
+	}
+}
+
+func TestABlockedReaderMayFollowALargeReply(t *testing.T) {
+	f := start(t, Config{})
+	c, large := f.dial(), strings.Repeat("x", 60_000)
+	c.script("SET map "+large, "+OK")
+	for range 5 {
+		c.send("SET beds 1", "MGET map map map", "XREAD BLOCK 1 STREAMS log $", "PING")
+		c.expect("+OK", "["+large+" "+large+" "+large+"]", "[]", "+PONG")
 	}
 }
 

@@ -284,5 +284,6 @@ func (c *conn) flush() {
 	if c.out.Buf = c.sock.send(c.out.Buf); c.trail != nil && len(c.out.Buf) == 0 && !c.sock.deaf.Load() {
 		c.trail.Sent(c.sock.sentInAll(), len(c.queue) > 0, c.now)
 	}
+	c.attempt.start = len(c.out.Buf) // no reply is sent in part
 	c.account(c.unread() + c.queuedBytes + c.tx.weight())
 }

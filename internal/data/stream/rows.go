@@ -6,6 +6,7 @@ package stream
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -60,12 +61,15 @@ func RunOf(t record.Type, name []byte) (score float64, isEntry bool) {
 
 func isEntryName[T []byte | string](name T) bool { return len(name) == nameBytes && name[0] <= '9' }
 
-// Newest names the entry with the greatest ID.
-func Newest(index Index) (name string, ok bool) {
-	for name := range index.DownFrom(lastID.name()) {
-		return name, isEntryName(name)
+// Ends names the last entry of each run, the newest first.
+func Ends(index Index) (names []string) {
+	for id := range (&stream{Rows: &Rows{Index: index}}).firsts {
+		name, _ := index.LastWith(float64(id.tag()))
+		names = append(names, name)
 	}
-	return "", false
+	slices.Sort(names)
+	slices.Reverse(names)
+	return names
 }
 
 // Rows is one stream, as a keeper or a host has it.
@@ -96,7 +100,7 @@ type Rows struct {
 	Seed       uint64                          // differs for each command in the mesh
 	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups
 	AppHasMore bool                            // if it is Behind: the app's own node has some of those rows
-	Sampled    bool                            // if it is Behind: it has the newest entry, whatever it lacks before that
+	Sampled    bool                            // if it is Behind: it has the last entry of each run, whatever it lacks before those
 	Loose      bool                            // its graph may have forked
 	Coming     func(name string) bool          // if it is Behind: the merge may change that row
 

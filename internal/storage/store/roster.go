@@ -20,7 +20,7 @@ const (
 // A Roster lists the keys of some rows under a key. It has none of a removed member, and may have one twice.
 type Roster struct {
 	Rows  [][]byte
-	All   bool // if not, they are a sample of the members, or a stream's newest entry
+	All   bool // if not, they are a sample of the members, or the last entries that the records added to a stream's runs
 	Bytes int  // of their keys and states
 }
 
@@ -47,12 +47,15 @@ func (s *Store) Roster(key []byte, records frontier.Frontier, most int) (r Roste
 		r.All = true
 		return r
 	}
-	if r, records = (Roster{}), nil; m.head.Type == record.TypeStream { // which stays even with no entry, so one will do
-		if name, ok := stream.Newest(&m.shown); ok {
-			add(record.AppendRowKey(nil, m.head.Type, key, name))
+	if r = (Roster{}); m.head.Type == record.TypeStream { // which stays even with no entry
+		for _, name := range stream.Ends(&m.shown) {
+			if records != nil && len(r.Rows) < SampleRows {
+				add(record.AppendRowKey(nil, m.head.Type, key, name))
+			}
 		}
 		return r
 	}
+	records = nil
 	for _, names := range []iter.Seq2[string, float64]{m.shown.From(""), m.shown.DownFrom("\xff")} {
 		left := SampleRows
 		room, most = SmallCollectionBytes, r.Bytes+sampleBytes

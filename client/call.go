@@ -146,10 +146,10 @@ func (k *call) answered(reply Reply) {
 	switch {
 	case k.stage == settling:
 		k.settle(reply)
-	case k.stage == replaying && refusesAttempt(reply.Err): // it is saved, and its answer cannot be had
+	case k.stage == replaying && k.refusesAttempt(reply.Err): // it is saved, and its answer cannot be had
 		k.doubt(reply.Err)
 		k.stage = done
-	case k.stage == resending && refusesAttempt(reply.Err):
+	case k.stage == resending && k.refusesAttempt(reply.Err):
 	case k.stage == sending && k.once && !k.ownID && takesNoID(k.command, reply.Err):
 		k.reply.Err, k.once, k.id, k.kind = fmt.Errorf("%w: it was not sent again without an ID", ErrTryAgain), false, "", unknown
 	case !passing(reply.Err):
@@ -172,9 +172,10 @@ func (k *call) answered(reply Reply) {
 }
 
 // refusesAttempt reports a lasting error that depends on the node, the user or the moment. It says nothing of an earlier attempt.
-func refusesAttempt(err error) bool {
+// A transaction that ran has its errors among its replies, so any error for all of it is one: releases differ in what they take.
+func (k *call) refusesAttempt(err error) bool {
 	refusal, ok := err.(*ServerError)
-	return ok && !passing(err) && (errors.Is(err, ErrAuth) || errors.Is(err, ErrForbidden) || refusal.Code == "NOSCRIPT" ||
+	return ok && !passing(err) && (k.command[0] == packedCommand || errors.Is(err, ErrAuth) || errors.Is(err, ErrForbidden) || refusal.Code == "NOSCRIPT" ||
 		says(err, phrase.StoreFull, phrase.LostToken, phrase.TooMuchOldData))
 }
 

@@ -40,6 +40,18 @@ func TestARefusedRepeatOfASavedWriteIsNotItsAnswer(t *testing.T) {
 	}
 }
 
+func TestAnotherReleasesRefusalOfASavedTransactionIsNotItsAnswer(t *testing.T) {
+	for _, refusal := range []string{"ERR ATOLL.ONCE cannot hold a PUBLISH", "ERR a reason that no release has given yet"} {
+		k, _ := newCall([]any{onceCommand, "id", packedCommand, 2, "DECR", "beds", 3, "PUBLISH", "news", "m"}, new(Reply))
+		k.next()
+		k.lost(io.EOF)
+		k.answered(Reply{Value: "SAVED"})
+		if k.answered(Reply{Err: newServerError("", refusal)}); !errors.Is(k.reply.Err, ErrUncertain) || k.stage != done {
+			t.Errorf("after %s the call stands at %v", refusal, k.reply.Err)
+		}
+	}
+}
+
 func TestAScriptIsNotSentAgainForTheWordsOfItsError(t *testing.T) {
 	k, _ := newCall([]any{"EVAL", "script", 0}, new(Reply))
 	if k.answered(Reply{Err: newServerError("", "ERR max number of clients reached")}); k.stage != done || !errors.Is(k.reply.Err, ErrRejected) {

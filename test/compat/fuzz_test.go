@@ -125,6 +125,7 @@ func TestEveryCommandEndsWhateverItsArguments(t *testing.T) {
 // fuzz sends each example once, in any order and with a few changes.
 func (a *app) fuzz(r *rand.Rand, prefix string, lines []string) {
 	var real *strings.Replacer
+	var recent [][]string
 	for i, at := range r.Perm(len(lines)) {
 		if i%40 == 0 {
 			real = a.makeKeys(prefix)
@@ -133,13 +134,22 @@ func (a *app) fuzz(r *rand.Rand, prefix string, lines []string) {
 		for range r.IntN(4) {
 			command = changed(r, command, words(real.Replace(pick(r, lines...)), prefix))
 		}
-		switch form := r.IntN(6); {
-		case slices.ContainsFunc(command, func(word string) bool { return slices.Contains(needOwnConnection, word) }):
+		if slices.ContainsFunc(command, func(word string) bool { return slices.Contains(needOwnConnection, word) }) {
 			a.sendAndLeave(command)
+			continue
+		}
+		recent = append(recent[max(len(recent)-2, 0):], command)
+		switch form := r.IntN(9); {
 		case form == 0:
 			a.do(inTransaction(words("HSET ~h t 1", prefix), command, command)...)
 		case form == 1:
 			a.do(underAnID(command))
+		case form == 3:
+			a.do(inTransaction(recent...)...)
+		case form == 4:
+			a.do(withID.wrap(recent)...)
+		case form == 5:
+			a.do(recent...)
 		case form == 2:
 			keys := words("~s ~n ~h ~e ~z ~g ~x ~b ~d", prefix)
 			a.do(slices.Concat([]string{"EVAL", "return {redis.pcall(unpack(ARGV))}", fmt.Sprint(len(keys))}, keys, command))

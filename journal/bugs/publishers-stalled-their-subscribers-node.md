@@ -16,4 +16,6 @@
 
 **Cost.** On three cores the longest wait for a write fell from 8.1 to 0.15 s and from 7.7 to 0.17 s. With one subscriber to each message, 12 s carried 2.6 million messages against 3.1 million before in one pair of runs, and 2.2 against 1.2 million in another. Publishers that outrun a node's subscribers wait, and get `TRYAGAIN` after 2.4 s. Four pipelines of 1,000 do so against 10,000 patterns that all start with `*`.
 
+**Elsewhere.** The hub woke watchers, keyspace subscribers and blocked readers in the same way. With 5,000 subscribers to one busy key, the host changed and writes waited 4.7 s (`stress/many-keyspace-subscribers-change-the-host.py`). They now use the couriers too, and writes wait 0.25 s (`TestAChangeStartsFewGoroutinesForItsManySubscribers`).
+
 **Tried.** The budget without the index of patterns kept the host, but 14 of 20 pipelines had refusals.

@@ -12,7 +12,6 @@ type audience struct {
 	mu      sync.Mutex // also guards the inboxes
 	inboxes [pubsub.Kinds]map[string]map[*inbox]bool
 	waiting int // the weight of all their messages
-	round   round
 }
 
 // A published message is shared by all that get it.
@@ -31,7 +30,6 @@ type inbox struct {
 	last     *published // several of its topics may match one message
 	weight   int
 	any      atomic.Bool
-	due      bool // it is in the next round
 }
 
 // Deliver is the broker's. As in Redis, a subscriber that falls too far behind is cut off, so that it knows of its loss.
@@ -40,14 +38,14 @@ func (s *Server) Deliver(to pubsub.Topic, patterns []string, payload []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	before := a.waiting
-	a.give(a.inboxes[to.Kind][to.Name], m)
+	a.give(a.inboxes[to.Kind][to.Name], m, &s.couriers)
 	for _, pattern := range patterns {
-		a.give(a.inboxes[pubsub.Pattern][pattern], m)
+		a.give(a.inboxes[pubsub.Pattern][pattern], m, &s.couriers)
 	}
-	a.sendCouriers(a.waiting - before)
+	s.couriers.weigh(a.waiting - before)
 }
 
-func (a *audience) give(inboxes map[*inbox]bool, m *published) {
+func (a *audience) give(inboxes map[*inbox]bool, m *published, cs *couriers) {
 	for in := range inboxes {
 		switch {
 		case in.last == m || in.sock.broken.Load():
@@ -57,9 +55,7 @@ func (a *audience) give(inboxes map[*inbox]bool, m *published) {
 			in.messages, in.last = append(in.messages, m), m
 			in.weight, a.waiting = in.weight+m.weight(), a.waiting+m.weight()
 			in.any.Store(true)
-			if !in.due {
-				in.due, a.round.due = true, append(a.round.due, in)
-			}
+			cs.call(in.sock)
 		}
 	}
 }

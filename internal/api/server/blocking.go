@@ -110,7 +110,7 @@ func (c *conn) foundNothing(r *stream.Reading, replies []stream.Reply) {
 		}
 	}
 	if c.blocking == nil {
-		c.blocking = &blocking{watcher: c.server.hub.Notices(c.sock.wake)}
+		c.blocking = &blocking{watcher: c.server.hub.Notices(c.callCourier)}
 	}
 	b := c.blocking
 	if !slices.Equal(b.keys, patterns) {
@@ -187,7 +187,7 @@ func (c *conn) noteChanges() {
 		b.changed = b.changed || b.stale || u.Event != record.GroupUsed // or idle consumers would keep waking each other
 		b.grown = b.grown || b.stale || u.Kind != watch.Changed || u.Event >= record.EntryAdded || u.Event == record.WasTimed || u.Event == record.WasPersisted
 		if b.stale = u.Kind == watch.Stale || b.stale && u.Kind == watch.Changed; u.Kind == watch.Ended {
-			b.watcher, b.keys = c.server.hub.Notices(c.sock.wake), nil
+			b.watcher, b.keys = c.server.hub.Notices(c.callCourier), nil
 		}
 	}
 	if !b.heard && b.watcher.InForce() {

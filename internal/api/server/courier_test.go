@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"runtime/metrics"
 	"testing"
 
@@ -10,12 +9,23 @@ import (
 
 // Each goroutine that is ready to run stands ahead of the node's loop.
 func TestAMessageStartsFewGoroutinesForItsManySubscribers(t *testing.T) {
+	expectFewGoroutines(t, "alerts", func(f *fake) { f.server.Deliver(pubsub.Topic{Name: "alerts"}, nil, []byte("set")) })
+}
+
+func TestAChangeStartsFewGoroutinesForItsManySubscribers(t *testing.T) {
+	expectFewGoroutines(t, keyspaceChannel+"beds", func(f *fake) { f.dial().script("SET beds 1", "+OK") })
+}
+
+func expectFewGoroutines(t *testing.T, channel string, send func(*fake)) {
 	const subscribers, messages = 300, 3
 	f := start(t, Config{})
 	var clients []*client
 	for range subscribers {
 		clients = append(clients, f.dial())
-		clients[len(clients)-1].script("SUBSCRIBE alerts", "[subscribe alerts :1]")
+		clients[len(clients)-1].send("SUBSCRIBE " + channel)
+	}
+	for _, c := range clients {
+		c.expect("[subscribe " + channel + " :1]")
 	}
 	created := func() uint64 {
 		sample := []metrics.Sample{{Name: "/sched/goroutines-created:goroutines"}}
@@ -23,10 +33,10 @@ func TestAMessageStartsFewGoroutinesForItsManySubscribers(t *testing.T) {
 		return sample[0].Value.Uint64()
 	}
 	before := created()
-	for i := range messages {
-		f.server.Deliver(pubsub.Topic{Name: "alerts"}, nil, fmt.Append(nil, i))
+	for range messages {
+		send(f)
 		for _, c := range clients {
-			c.expect(fmt.Sprintf("[message alerts %d]", i))
+			c.expect("[message " + channel + " set]")
 		}
 	}
 	if n := created() - before; n > messages*subscribers/2 {

@@ -136,6 +136,7 @@ type Server struct {
 	cursors       cursors
 	scripts       scripts
 	audience      audience
+	couriers      couriers
 	slow          slowLog
 	logins        logins
 	gates         gates

@@ -143,7 +143,7 @@ func (c *conn) renewInterest() {
 // subscribed holds k until no change or message after its reply can be missed.
 func (c *conn) subscribed(k *call) bool {
 	if c.subscriptions == nil {
-		c.listener = listener{watcher: c.server.hub.Notices(c.sock.wake), subscriptions: &subscriptions{channels: map[string]bool{}, patterns: map[string]bool{}, shards: map[string]bool{}}}
+		c.listener = listener{watcher: c.server.hub.Notices(c.callCourier), subscriptions: &subscriptions{channels: map[string]bool{}, patterns: map[string]bool{}, shards: map[string]bool{}}}
 		c.subscriptions.inbox.sock = c.sock
 	}
 	if !k.wanted {

@@ -13,6 +13,7 @@ type task struct {
 	poller *Poller
 	state  atomic.Int32
 	woken  atomic.Bool
+	called atomic.Bool // a courier will come
 
 	resumeApart, ringFn func() // kept to avoid allocation
 

@@ -30,7 +30,7 @@ func (c *conn) watchPrefix(args [][]byte) {
 	case len(args[1]) > record.MaxKeyBytes:
 		c.out.Error(errKeyTooLarge)
 	default:
-		c.watcher = c.server.hub.Values(string(args[1]), c.brought, c.sock.wake)
+		c.watcher = c.server.hub.Values(string(args[1]), c.brought, c.callCourier)
 		c.queueLittle()
 	}
 }
@@ -97,7 +97,7 @@ func (c *conn) stream() {
 	for until := c.server.backend.Now() + briefBurst; c.watcher != nil && !c.ended && c.sock.unsent() == 0; {
 		if len(c.out.Buf) >= smallShareBytes || c.server.backend.Now() > until { // its client's commands get a turn
 			c.pacing.backlog = c.pacing.backlog || c.watcher.HasUnread()
-			c.sock.wake()
+			c.callCourier()
 			return
 		}
 		if c.holdsStream() {

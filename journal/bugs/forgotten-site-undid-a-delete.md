@@ -65,3 +65,5 @@ No round now begins or ends while a forgotten node has a folder that is not writ
 
 **Left.** After a false write-off, a store of bounded size cannot tell each freed key from one that was never written, so the table must err to one side.
 Freeing does not wait for the old folder of a node that runs on a new one, which has the same effect if it is put back with writes of its own. Waiting would let any cache that starts empty stop the freeing, with no operator at hand.
+
+No table of b bits is exact. There are more sets of freed keys than 2^b, so two of them leave the same table, and some key is in only one. The site's earlier write of that key must lose after the first run, and stay after the second. The nodes of the two runs hold the same, so they answer alike. Only keeping something for each freed key avoids that, which the write-off is there to end.

@@ -10,32 +10,37 @@ import (
 // it joins no heads, whose deadlines may differ, and it keeps no key in being that a DEL or an expiry has seen all of.
 
 // Tended is the record at dot that adds a chore's rows to one head of s, and leaves the others as they are.
-// It reports false if s is no collection. The result shares no memory with s.
+// It takes its own log's if the rows count there. It reports false if they would under none. The result shares no memory with s.
 func (s State) Tended(dot frontier.Dot) (next State, ok bool) {
 	t := s.Type()
-	counts := func(a Sibling) bool { return a.exists() && a.base.kind == t && !s.losesAsHead(&a) }
-	i := slices.IndexFunc(s.siblings, func(a Sibling) bool { return a.Dot.Origin == dot.Origin && counts(a) })
-	if i < 0 {
-		i = slices.IndexFunc(s.siblings, counts)
+	for _, own := range []bool{true, false} {
+		for i, a := range s.siblings {
+			if t == TypeString || (a.Dot.Origin == dot.Origin) != own || !a.exists() || a.base.kind != t {
+				continue
+			} else if next = s.tending(i, dot); next.Live().Has(dot) {
+				return next, true
+			}
+		}
 	}
-	if t == TypeString || i < 0 {
-		return State{}, false
-	}
-	head := s.siblings[i]
+	return State{}, false
+}
+
+func (s State) tending(sibling int, dot frontier.Dot) State {
+	head := s.siblings[sibling]
 	before := head.base.extent()
 	e := s.extended(before, dot)
 	if e.tends, e.adds = before.tends, before.adds; len(e.tends) == 0 {
 		e.tends = frontier.Of(only(head.Dot))
 	}
-	if t == TypeStream {
+	if head.base.kind == TypeStream {
 		e.event = StreamTended
 	}
-	head.Dot, head.base.value, head.life = dot, e.encode(), head.life.after(wrote)
 	others := slices.Clone(s.siblings)
-	if others[i].Dot.Origin == dot.Origin {
-		others = slices.Delete(others, i, i+1)
+	if head.Dot.Origin == dot.Origin {
+		others = slices.Delete(others, sibling, sibling+1)
 	}
-	return s.leaving(dot, append(others, head)...), true
+	head.Dot, head.base.value, head.life = dot, e.encode(), head.life.after(wrote)
+	return s.leaving(dot, append(others, head)...)
 }
 
 // joinChores is the part of join for chores. The readers of a stream wait for the event of one.

@@ -109,8 +109,9 @@ type Rows struct {
 	Removed func(name string) (removed, waits bool)
 
 	// These are nil below feature level 2.
-	PutAs func(name string, value []byte, how record.Merging)
-	SetBy func(name string) frontier.Dot // the last write or delete of a row, even a hidden one
+	PutAs       func(name string, value []byte, how record.Merging)
+	LastExpired func() string                  // the name of the last entry that a deadline hides, or ""
+	SetBy       func(name string) frontier.Dot // the last write or delete of a row, even a hidden one
 }
 
 // A stream is some Rows during one command.

@@ -22,6 +22,7 @@ type run struct {
 	before uint64 // how many entries were added before it
 	after  []link
 	waits  bool // see waiting.go
+	had    ID   // see renewed.go
 
 	// These are set in a graph.
 	last  ID   // the last that it is known to have given
@@ -47,7 +48,7 @@ const (
 
 func (s *stream) run(start ID) *run {
 	fields, ok := s.fields(runRow+start.name(), 1)
-	r := &run{start: start, listed: ok, before: number(fields[0]), waits: fields[len(fields)-1] == waitsMark}
+	r := &run{start: start, listed: ok, before: number(fields[0]), waits: fields[len(fields)-1] == waitsMark, had: hadIn(fields[len(fields)-1])}
 	for fields = fields[1:]; len(fields) > 1; fields = fields[2:] {
 		r.after = append(r.after, link{named(fields[0]), named(fields[1])})
 	}
@@ -261,6 +262,7 @@ func (s *stream) begin(tips ...ID) ID {
 	for i := 0; i < len(tips) && len(tips) == 2; i++ {
 		seen := map[uint64]ID{}
 		g.missed(tips[i], seen, nil)
+		s.addExpired(seen)
 		ways[i] = g.missed(tips[1-i], seen, nil)
 		for j := range ways[i] {
 			ways[i][j].start = s.mint()
@@ -268,13 +270,15 @@ func (s *stream) begin(tips ...ID) ID {
 	}
 	r.start = s.mint()
 	for i, tip := range tips {
-		next := r.start
-		r.before = g.byTag[tip.tag()].before + tip.number()
+		next, before := r.start, g.byTag[tip.tag()].before+tip.number()
 		for _, part := range slices.Backward(ways[i]) {
 			s.put(lateRow+part.start.name(), part.from.name(), part.to.name(), next.name())
-			next, r.before = part.start, r.before+part.to.number()-part.from.number()
+			next, before = part.start, before+part.to.number()-part.from.number()
 		}
-		r.after = append(r.after, link{tip, next})
+		r.after, r.before = append(r.after, link{tip, next}), max(r.before, before)
+	}
+	if len(tips) == 0 && s.LastExpired != nil {
+		r.had = named(s.LastExpired())
 	}
 	s.putRun(r)
 	return r.start
@@ -288,6 +292,8 @@ func (s *stream) putRun(r *run) {
 	}
 	if r.waits {
 		fields = append(fields, waitsMark)
+	} else if r.had != (ID{}) {
+		fields = append(fields, hadMark+r.had.name())
 	}
 	s.put(runRow+r.start.name(), fields...)
 	s.putTail(r)

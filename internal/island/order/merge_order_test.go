@@ -72,3 +72,5 @@ func TestAMemberThatHadExpiredIsNoRivalOfOneThatIsDeleted(t *testing.T) {
 		}
 	}
 }
+
+const ifMended = "this bug is mended, so take it off the known issues"

@@ -6,6 +6,16 @@ import (
 	"testing"
 )
 
+// afterTale gives site a, and the writes that it shows.
+func afterTale(t *testing.T, steps string) (*teller, writeSet) {
+	x, problem := tell(strings.Split(steps, ";"))
+	if problem != "" {
+		t.Fatal(problem)
+	}
+	shown, _ := x.sites["a"].shown()
+	return x.sites["a"], shown
+}
+
 func TestAStringsDelBeatsOnlyEarlierAdds(t *testing.T) {
 	const start = "a put T f; b put string; b DEL; "
 	for _, c := range []struct {

@@ -132,6 +132,13 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	rows.Put = func(name string, value []byte) { put(name, value, record.ByWeight) }
 	if s.Level >= level.Dates.Level {
 		rows.PutAs, rows.SetBy = put, func(name string) frontier.Dot { return v.Row(name).SetBy() }
+		rows.LastExpired = func() string {
+			name := s.store.LastRow(key, record.TypeStream, stream.PastEntries) // the store may have yet to hear of the expiry
+			if name == "" || len(head.Expired(record.TypeStream, v.Row(name), record.Write{})) == 0 {
+				return ""
+			}
+			return name
+		}
 	}
 	return v, rows
 }

@@ -74,3 +74,21 @@ A first form counted from the path's return even if the view lost the node later
 **Tests.** `sim/quick_splits_test.go`.
 
 **Still open.** In storm 7300019, on one build, a gateway parted just as its radio came back. The site's other gateway kept its links, so the parting failed, and writes waited 8.9 s. Why that one stayed was not traced.
+
+## Can a side that the path starves do without a host?
+
+**Still open.** `TestOpenSidesPartUnderConstantFlapping`: with breaks of 1.5 s and meetings of 0.5 s on 300 ms, 6 of 8 locks go to both sides. The first break drops the link, the first meeting only joins the views, and the side parts 0.4 s before the second.
+
+Two fixes were built and measured, over 120 timings in virtual time: round trips of 20 to 700 ms, breaks of 1 to 1.9 s, meetings of 0.1 to 1 s, for 12 s.
+
+| | Second hosts | Over 5 s with no write | With no read | Longest wait, s |
+|---|---|---|---|---|
+| As it is | 50 | 9 | 0 | 5.7 |
+| Part 0.5 to 0.7 s later | 43 | 13 | 5 | 6.05 |
+| Never part, and count each wait from the last meeting | 15 | 26 | 24 | 14.3, or as long as the path flaps |
+
+Neither is kept. The first passes that one test and only moves the edge. The second has a refusal with no end, and still leaves second hosts where a meeting is too short to make a link.
+
+**Why no rule keeps both promises.** Take two runs on a 700 ms path. In one it is up both ways for 50 ms in every 1.9 s, so no break lasts 2 s. In the other it is down for good, but for its first three such moments.
+For the first 5 s every node gets the same packets in both, and none of its writes can be answered in time. The second run is a split, and needs a host by then. So the first gets one too.
+To refuse in both is to give up the 5 s for any split that begins with a few flaps, and all service for as long as a path flaps.

@@ -9,3 +9,6 @@
 **Test.** `TestOnePauseOfTheLeadersCostsOneWait`. At round trips of 20 and 300 ms it holds on 40 seeds of 40.
 
 **Still open.** At 500 ms, 4 pauses of 40 between 2 and 3.6 s wait up to 5.35 s. The test marks those as expected failures. The others could elect at once in place of the meeting, but that is a second host.
+
+**Traced on 640 ms.** Only pauses of about 3.0 to 3.25 s miss, by up to 0.2 s in virtual time; on processes one of 2.7 s waited 5.1 s. The links take 2.2 s to drop, so the far side would elect 3.25 s after its last proof. If the leaders wake just before that, it needs three more round trips: the greeting, the call with its report, and the write.
+Electing sooner leaves the search for another satellite less than its round trip, and so risks a second host. It was not done.

@@ -28,7 +28,7 @@ Longest time with no write, at the host's site and beyond, in seconds. Virtual t
 
 No answer replaces a refusal here: the same host orders the writes, and reads need the same proofs.
 
-**Tests.** `TestOtherTrafficsQueueDoesNotStopTheHostsSite` and `TestWritesGoOnBehindASecondOfOtherTrafficsQueue`.
+**Tests.** `TestOtherTrafficsQueueDoesNotStopTheHostsSite` and `TestWritesGoOnBehindASecondOfOtherTrafficsQueue`. On processes, `one-host/others-queue-unseats-host` stopped the host's site for 7.7 and 18.3 s, and now no site for over 1.6 s.
 
 **What failed on the way.**
 - "The path was found full" does not tell the two causes apart. While a queue grows, the path carries half of what is offered, and passes for full.

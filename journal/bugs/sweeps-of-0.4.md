@@ -89,3 +89,8 @@ A pair of strays saves its first write after these times, over ten seeds:
 | All leaves, until 1 to 2 s before | 3.5 to 5.5 s | 4.0 to 5.4 s |
 | The other leaves, throughout | 2.4 to 6.5 s | 2.4 to 5.0 s |
 | The pair before, and the others throughout | 4.2 to 7.0 s | 3.6 to 4.9 s |
+
+## The crawl, measured again
+
+`TestOpenAMergeCrawlsOverAThinLossyLink` missed the 30 s on one seed in six when it was written. It now holds on 80 seeds of 80: the longest took 18 s, and most under 0.1 s.
+Nothing was aimed at it, and what changed was not traced. The script may simply no longer leave a backlog, so the issue stays listed.

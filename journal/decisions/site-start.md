@@ -63,3 +63,10 @@ This drill is too small to break the 5 s, so it does not show that the real mach
   The rest is the loss of host and standby together: the next epoch opens after 2.5 s, and then the backlog drains.
 - Change 2 shifts the timing as a mesh forms, and so every seed. Seeds 1 and 2 of one case of `TestALinkOfAThinChainGivesWayToASatellite` then met the known issue
   of a gap before a satellite. Of 30 other seeds, two met it before and one after.
+
+## All on one core
+
+`short-outage/site-restart-waits-over-5s` restarts 24 of 27 nodes that share one core with the emulator and the apps. It waits 22 to 24 s there, and 1.8 to 2.1 s on four cores, in two runs of each.
+On one core a keeper takes 10 s to open its folder. The caches meanwhile all link to each other, no process gets more than a few percent of the core, and links time out and are made anew. So this is a want of processors, which those needless links make worse.
+
+With processors to spare, the three keepers of a site of 40 now restart within the promise: 1.1 to 4.6 s over 40 simulated seeds, and 33 more held. Which earlier change did that was not traced. `TestTheKeepersOfALargeSiteRestartTogether` is now a plain test.

@@ -21,3 +21,16 @@ One script got a new host, since the longer beat hid a drop-out from the test fo
 **Left.**
 - A fall from 20 Mbit/s to 32 kbit/s behind 3 s of queue takes 25 to 58 s to settle. A mesh that is founded over such a path did not form in 30 s.
 - Behind 1.5 s or more of others' queue, the far site may serve no reads, since a proof is too old when it comes. Behind 3 s it confirms no write either, since a command has 2.5 s, and the host's site held reads for up to 15 s. That is still worse than a cut. Only a second host would serve it.
+
+## The fall itself
+
+`TestOpenAFallTo32KbitStopsTheFarSite`. The first reading of the queue comes 2.5 s after the fall. By then one side has offered 60 kB to a path that carries 4 kB a second, over a third of it pings. Spared, it still sends about 3.5 kB a second, a third of it repairs, so the queue takes 10 s to drain.
+
+| The far site's longest wait behind 1 s of queue, five seeds | s |
+|---|---|
+| As it is | 6.8 to 10.9 |
+| No repairs on a path that is known to be that full | 6.8 to 9.4 |
+| Spare the path from the first late ack | 7.0 to 9.4 |
+| Both | 6.7 to 9.4 |
+
+Neither is kept. The queue is full within 0.2 s, before any ack can say so. At 64 kbit/s the same wait is 1.8 to 3.6 s.

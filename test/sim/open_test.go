@@ -218,3 +218,20 @@ func TestOpenAWriteWaitsBesideAThinLinkWithRoom(t *testing.T) {
 		}
 	}
 }
+
+// The links' own beats and proofs need 40 kbit/s until they spare the path. In the control it keeps 128.
+func TestOpenAFallTo32KbitStopsTheFarSite(t *testing.T) {
+	t.Parallel()
+	for _, mbit := range []string{"0.032", "0.128"} {
+		unjudged(t, twoOfTwo("rtt: 40ms, queue: 1s, mbit: 20, jitter: 10ms, loss: 0.02"), idle(), func(b bench) {
+			b.Run(5 * time.Second)
+			b.Do("{do: link, name: modem, mbit: " + mbit + "}")
+			_, far := b.trickle(30 * time.Second)
+			if late := far.writes > electionLimit; mbit == "0.032" {
+				b.expectFailure(late, "a write waited %v", far.writes)
+			} else if late {
+				b.t.Errorf("in the control a write waited %v", far.writes)
+			}
+		})
+	}
+}

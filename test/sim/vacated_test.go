@@ -96,3 +96,38 @@ func TestACollectionThatIsEmptiedInACutMergeIsGoneUntilItsOtherMembersCome(t *te
 		}
 	})
 }
+
+func TestAMemberThatACutMergeKeptAwayIsNotErasedUnseen(t *testing.T) {
+	cases := [][3]string{
+		{"deleted", "DEL", "missing | far"},
+		{"replaced", "SET text", "text | far"},
+		{"made anew", "DEL; SADD near", "near | far"},
+		{"emptied, and deleted", "SREM old; SADD near; DEL", "missing | far"},
+		{"emptied, and replaced", "SREM old; SADD near; SET text; SET more", "more | far"},
+		{"expired", "EXPIRE 1", "missing | far"},
+		{"emptied, and expired", "SREM old; SADD near; EXPIRE 1", "missing | far"},
+	}
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		each := func(node string, commands func(c [3]string) string) {
+			for _, c := range cases {
+				b.command(node, c[0], commands(c))
+			}
+		}
+		b.Run(5 * time.Second)
+		each("a-1", func([3]string) string { return "SADD old" })
+		b.inMidMerge(func() { each("b-1", func([3]string) string { return "SADD far" }) })
+		each("a-1", func([3]string) string { return "SADD old" })
+		b.cutMergeShort()
+		each("a-2", func(c [3]string) string { return c[1] })
+		b.Run(3 * time.Second)
+		b.Do("{do: heal}")
+		b.awaitMerge()
+		for _, m := range b.machines {
+			for _, c := range cases {
+				if got := b.contents(m, c[0]); got != c[2] {
+					b.t.Errorf("%s has %q for %q, not %q", m.ID, got, c[0], c[2])
+				}
+			}
+		}
+	})
+}

@@ -21,6 +21,8 @@ type Clock struct {
 	Sure int64
 	// Revives says that the mesh's feature level lets a collection that ends now come back whole; see revival.go.
 	Revives bool
+	// Unseen is as in an Op, for the key that ends. Those rows become conflicts, since their island may not know of the deadline.
+	Unseen *frontier.Frontier
 }
 
 func (c Clock) stampOf(deadline int64) int64 { return deadline + c.Corrected + c.SetBack }

@@ -236,6 +236,9 @@ func (a *base) begin(t Type, e extent, empty bool) {
 // clear gives the records whose rows op deletes, by replacing a collection with next. A Del leaves a head that names them.
 func (s State) clear(op *Op, winner, next *Sibling) frontier.Frontier {
 	e := s.extended(winner.extent(), next.Dot)
+	if op.Unseen != nil {
+		e.live, e.expired = e.live.Minus(*op.Unseen), e.expired.Minus(*op.Unseen)
+	}
 	if e.deleted, e.live, e.vacated = e.deleted.Union(e.live), nil, false; op.Kind != Set {
 		next.life = nil
 		e.beatUpTo(min(op.Floor, next.base.stamp), op.Pins)

@@ -120,6 +120,7 @@ type Op struct {
 	Waited      uint16             // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
 	Timing      Timing             // for Set and Expire
 	setting     uint16             // see On
+	Unseen      *frontier.Frontier // may be nil. It does not delete the rows of these records, which its host lacks. It does not travel
 	KeepsRows   bool               // the members that it replaces go to their histories. It does not travel
 	OnlyRemoves bool               // for Open: its command has added no member. It does not travel
 	Pins        bool               // it may; see pin.go. It does not travel

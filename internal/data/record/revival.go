@@ -71,6 +71,8 @@ func (a *base) endHead(c Clock, early bool) {
 	e.apart = e.apart.Minus(e.live)
 	if early && e.revives {
 		e.lapsed = e.lapsed.Union(e.live)
+	} else if c.Unseen != nil && e.revives {
+		e.lapsed = e.lapsed.Union(e.live.Intersect(*c.Unseen))
 	} else if early { // rows that a head does not name go to their histories
 		e.live, e.expired = nil, e.expired.Minus(e.live)
 		a.era++

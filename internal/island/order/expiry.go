@@ -20,7 +20,9 @@ func (s *sequencer) living(st *step) record.State {
 	}
 	s.turns.inherit(st.op.Key, state)
 	s.clock.Revives = s.Level >= level.Revival.Level
-	next, hidden := state.Without(s.store.Horizon()).End(s.clock, s.builder.Next())
+	clock := s.clock
+	clock.Unseen = s.unseen(st.op.Key, state)
+	next, hidden := state.Without(s.store.Horizon()).End(clock, s.builder.Next())
 	s.add(st.op.Key, next, hidden)
 	return next
 }

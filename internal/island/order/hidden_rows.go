@@ -1,6 +1,7 @@
 package order
 
 import (
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -41,6 +42,16 @@ func (s *sequencer) replaceable(st *step) (_ record.State, keepsRows bool) {
 	}
 	s.closeRows()
 	return s.living(st), false
+}
+
+// unseen is the records of a key's head whose rows a split keeps from the host, or nil. No write may erase those.
+func (s *sequencer) unseen(key []byte, state record.State) *frontier.Frontier {
+	if state.HasHead() {
+		if _, away := s.lacked(key, new(state.Head())); len(away) > 0 {
+			return &away
+		}
+	}
+	return nil
 }
 
 // runOnHidden runs an op on a row that has hidden writes. They end first, so that it builds on none of them.

@@ -360,11 +360,13 @@ func (s *sequencer) run(st *step) record.Result {
 		st.op.ClearedUpTo = s.opened.head.ClearedUpTo(s.next.Origin)
 	}
 	st.op.On(s.clock)
-	st.op.KeepsRows = keepsRows
+	st.op.KeepsRows, st.op.Unseen = keepsRows, s.unseen(st.op.Key, state)
 	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)
 	s.checkClaims(&st.op)
 	if hidden = s.unaged(state, hidden); keepsRows || s.spares(st, state) && state.Type() == record.TypeString {
 		hidden = append(hidden, state.Displaced(next)...)
+	} else if st.op.Unseen != nil { // with its head in the history, those rows are conflicts
+		hidden = append(hidden, state.Unvacated().Displaced(next)...)
 	}
 	s.add(st.op.Key, next, hidden)
 	return result

@@ -12,4 +12,4 @@
 
 **Cost.** A member from those records is listed even if the island had it, or if its own side knew of the deadline.
 
-**Left.** Had the head never come, a set's member would have outlived the `DEL`. To keep those records live would also keep the rows that the island has of them, so the `DEL` would have to remove each of those by itself. That was not built.
+**Left.** Had the head never come, a set's member would have outlived the `DEL`. To keep those records live would also keep the rows that the island has of them, so the `DEL` would have to remove each of those by itself. That was not built (`TestOpenADelInACutMergeMakesAConflictOfAnUnseenMember`).

@@ -504,6 +504,7 @@ By the name of the file.
 - [A recovered mesh took absent writes for lost ones](bugs/recovery-wrote-off-absent-writes.md)
 - [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
 - [Publishers stalled a node with many subscribers or patterns](bugs/publishers-stalled-their-subscribers-node.md)
+- [A busy node's subscribers lost confirmed messages](bugs/busy-node-lost-other-channels-messages.md)
 - [One write that could never run got its pipeline refused](bugs/one-bad-write-refused-its-pipeline.md)
 - [A node forgot loaded scripts, and a transaction could not load one](bugs/loaded-scripts-were-forgotten.md)
 - [A blocked `XREAD` ended if its key had another type for a moment](bugs/blocked-reader-ended-by-another-type.md)

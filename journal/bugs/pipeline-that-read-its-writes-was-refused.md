@@ -6,7 +6,7 @@
 
 **Cause.** Each read waited for the write before it, and the next write for that read. So each round took a round trip.
 
-**Fix.** Once a pipeline has used an eighth of its time, such a read goes to the host among the writes, as a transaction of one command. Its answer is right because the host orders it between those writes. Reads go in order, and one that has gone counts as a write for those behind it, so no key goes back. If its request fails, it gets `STALE`. One of unknown size, such as a range on a cache, goes only after two small replies, and if time is short.
+**Fix.** Once a pipeline has used an eighth of its time, such a read goes to the host among the writes, as a transaction of one command. Its answer is right because the host orders it between those writes. Reads go in order, and one that has gone counts as a write for those behind it, so no key goes back. If its request fails, it gets `STALE`. One of unknown size, such as a range on a cache, goes only after two small replies, and if the round trips that are left would outlast the pipeline's time. A first version counted one for every two commands, and so refused a large read that had the time (`commands-run/large-read-in-a-short-pipeline-is-refused.py`, `TestNoReadIsRiskedInAPipelineThatHasTheTime`).
 
 **Tests.** `TestReadsBetweenTheWritesOfAKeyShareTheirRoundTrip`, `TestReadsOfUnknownSizeRideOnceTheyHaveProvedSmall` and `TestAReadWhoseRideFailsIsRefusedAsARead`.
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,7 +35,10 @@ func (c *conn) ride() bool {
 	}
 	tx := new(transaction)
 	if tx.add(c, k.cmd, k.args, maxTransactionBytes) != "" || len(tx.ops) == 0 || k.cmd.name == execCommand.name ||
-		cmp.Or(checkKeys(tx.ops), c.checkLevel(tx.ops)) != "" || !c.fitsAnAnswer(tx) && !c.mustRisk(k) {
+		cmp.Or(checkKeys(tx.ops), c.checkLevel(tx.ops)) != "" {
+		return false
+	}
+	if fits, known := c.fitsAnAnswer(tx); !fits && (known || !c.mustRisk(k)) {
 		return false
 	}
 	q := &tx.commands[0]
@@ -50,37 +54,69 @@ func (c *conn) ride() bool {
 	return true
 }
 
-// fitsAnAnswer reports whether the host is sure to have room for the reply to a transaction of one read.
-func (c *conn) fitsAnAnswer(tx *transaction) bool {
+// fitsAnAnswer reports whether the host is sure to have room for the reply to a transaction of one read, and whether the store has shown its size.
+func (c *conn) fitsAnAnswer(tx *transaction) (fits, known bool) {
 	const mostValues = order.MaxToldBytes/record.MaxValueBytes - 1
 	q := tx.commands[0].query
 	switch {
 	case q == nil:
-		return len(tx.ops) <= mostValues || tx.commands[0].cmd.counts
+		return len(tx.ops) <= mostValues || tx.commands[0].cmd.counts, false
 	case q.Combine != 0 || q.By == collection.Random:
-		return false
+		return false, false
 	case q.By == collection.Name:
-		return len(q.Names) <= mostValues || q.Gives != collection.Values
+		return len(q.Names) <= mostValues || q.Gives != collection.Values, false
 	case !q.MayBeLong():
-		return true
+		return true, false
 	}
 	own := c.server.backend.Store()
 	if own == nil || len(q.Keys) > 1 {
-		return false
+		return false, false
 	}
 	size := &collection.Query{Type: record.TypeHash, Keys: q.Keys, By: collection.Size, Limit: defaultSamples}
 	found := own.Select(q.Keys, []*collection.Query{size}, &collection.Budget{Work: collection.MaxWork, Bytes: ridingBytes}, nil)[0].Found
-	return found.Status == collection.OK && found.Count+int64(c.portion.open) < ridingBytes
+	return found.Status == collection.OK && found.Count+int64(c.portion.open) < ridingBytes, found.Count >= ridingBytes
 }
 
 // replySizes are those of the reads that have waited their turn since the queue was empty.
-type replySizes struct{ count, largest int }
+type replySizes struct {
+	count, largest int
+	tooSlow        bool // see mustRisk
+}
 
-// mustRisk reports whether a read of unknown size rides all the same. It is refused if it proves too large. So that
-// takes a pipeline whose reads have been small, and that could not have a round trip for each of the rest.
+// mustRisk reports whether a read of unknown size rides all the same. It is refused if it proves too large.
+// So that takes a pipeline whose reads have been small, and that would otherwise run out of time.
 func (c *conn) mustRisk(k *call) bool {
-	rounds := time.Duration(len(c.queue)-c.scouted) / 2
-	return c.replied.count >= 2 && c.replied.largest < ridingBytes && c.now+rounds*c.lag > k.arrived+c.server.hold/2
+	r := &c.replied
+	if r.count < 2 || r.largest >= ridingBytes {
+		return false
+	}
+	if spent := c.now - k.arrived; !r.tooSlow {
+		r.tooSlow = spent+spent/time.Duration(r.count)*time.Duration(c.roundTripsLeft()) > c.server.hold
+	}
+	return r.tooSlow
+}
+
+// roundTripsLeft counts the writes that would wait for a read which itself waits for a write, if no read were to ride.
+func (c *conn) roundTripsLeft() (trips int) {
+	written, awaited := map[string]bool{}, map[string]bool{}
+	for i := range c.queue {
+		switch k := &c.queue[i]; {
+		case k.is(read):
+			for _, key := range k.cmd.keysOf(k.args) {
+				awaited[string(key)] = written[string(key)]
+			}
+		case k.is(write):
+			if slices.ContainsFunc(k.args[1:], func(arg []byte) bool { return awaited[string(arg)] }) {
+				trips, written, awaited = trips+1, map[string]bool{}, map[string]bool{}
+			}
+			for _, arg := range k.args[1:] {
+				if len(arg) <= record.MaxKeyBytes {
+					written[string(arg)] = true
+				}
+			}
+		}
+	}
+	return trips
 }
 
 // answerRider is answerWrite, for a read whose request has ended or run out of time.

@@ -93,3 +93,17 @@ func TestOpenLargeReadsBetweenWritesRunOutOfTime(t *testing.T) {
 	}
 	t.Log("expected failure: each read took a round trip")
 }
+
+func TestNoReadIsRiskedInAPipelineThatHasTheTime(t *testing.T) {
+	f := startFarAway(t)
+	c := f.dial()
+	f.stall()
+	c.send(slices.Concat(slices.Repeat([]string{"SET k 1", "MGET k a b c d e f g"}, 4), []string{"SET k 1"}, slices.Repeat([]string{"SET other 1"}, 3000))...)
+	for range 4 {
+		f.awaitOps(1)
+		time.Sleep(20 * time.Millisecond)
+		f.takeWaiting().Done(order.Outcome{Results: make([]record.Result, 1)})
+	}
+	f.resume()
+	c.expect("+OK", "[nil ...")
+}

@@ -42,7 +42,15 @@ func (n *node) Send(to string, class link.Class, msg []byte) {
 	n.out = append(n.out, packet{to, class, msg})
 }
 
-func (n *node) Queued(string, link.Class) int { return n.parcel }
+func (n *node) Queued(to string, class link.Class) int {
+	queued := n.parcel
+	for _, p := range n.out {
+		if n.stuck && p.to == to && p.class == class {
+			queued += len(p.msg)
+		}
+	}
+	return queued
+}
 
 func newIsland(t *testing.T, parents ...string) *island {
 	is := &island{t: t, carried: map[string]int{}}

@@ -2,6 +2,7 @@ package pubsub
 
 import (
 	"slices"
+	"time"
 
 	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
@@ -42,6 +43,7 @@ type outbox struct {
 	flying, taken int  // bytes sent, and bytes received, that are not yet confirmed
 	live          bool // those that are flying went with the feed
 	dropping      bool
+	behindUntil   time.Duration // see awaitsPeer
 }
 
 // spread sends a message every way that leads to a subscriber, but the way that it came.
@@ -114,7 +116,9 @@ func (b *Broker) classFor(p *peer) (class link.Class, ok bool) {
 
 // crowded reports whether a message of this node's own would join a long queue.
 func (b *Broker) crowded(to Topic, patterns []string, ups uint64) bool {
-	return slices.ContainsFunc(b.peers, func(p *peer) bool {
-		return p.waitingBytes > crowdedBytes && (ups > 0 && p.id == b.route.Parent || b.receivers(&p.below, to, patterns) > 0)
-	})
+	return slices.ContainsFunc(b.peers, func(p *peer) bool { return b.joinsCrowd(p, to, patterns, ups) })
+}
+
+func (b *Broker) joinsCrowd(p *peer, to Topic, patterns []string, ups uint64) bool {
+	return p.waitingBytes > crowdedBytes && (ups > 0 && p.id == b.route.Parent || b.receivers(&p.below, to, patterns) > 0)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"atoll/internal/data/glob"
+	"atoll/internal/mesh/link"
 )
 
 // A broker shares its node's loop, and one message can meet any number of patterns and subscribers. So each Step pays
@@ -21,6 +22,8 @@ const (
 	busyPoll = time.Millisecond
 	// A peer's question is dropped once it has waited for this long. Its asker repeats it, if there is time.
 	longestWait = time.Second
+	// A peer that is behind confirms in bursts, and each fills its link for a moment.
+	behindFor = time.Second
 )
 
 // A search finds the patterns that match a channel, or the names that match a pattern. It can take many Steps.
@@ -118,18 +121,18 @@ func (b *Broker) serve(now time.Duration, p *peer) (more bool) {
 		more = b.endNext()
 		return b.askNext(now) || more
 	}
-	more = b.takeMessage(p)
+	more = b.takeMessage(now, p)
 	return b.takeQuestion(now, p) || more
 }
 
-func (b *Broker) takeMessage(p *peer) bool {
+func (b *Broker) takeMessage(now time.Duration, p *peer) bool {
 	if len(p.messages) == 0 {
 		return false
 	}
 	m := &p.messages[0]
 	if !b.find(&m.search, Publish, []Topic{m.to}) {
 		return true
-	} else if b.awaitsSubscribers(m.to, m.found) {
+	} else if b.awaitsSubscribers(m.to, m.found) || b.awaitsPeer(now, m, p) {
 		return false
 	}
 	b.spread(m.message, m.found, p)
@@ -155,6 +158,22 @@ func (b *Broker) takeQuestion(now time.Duration, p *peer) bool {
 // awaitsSubscribers holds a message back while the node has yet to send its earlier ones on.
 func (b *Broker) awaitsSubscribers(to Topic, patterns []string) bool {
 	waits := b.Busy != nil && b.Busy() && b.receivers(&b.own, to, patterns) > 0
+	b.budget.waited = b.budget.waited || waits
+	return waits
+}
+
+// awaitsPeer holds a message back while a node that it must go on to is behind, so that its publisher is slowed and it is not lost.
+// A link that is full holds nothing back: every other site would get its pace. That shows in its queue, which has most of what flies.
+func (b *Broker) awaitsPeer(now time.Duration, m *heldMessage, from *peer) bool {
+	waits := slices.ContainsFunc(b.peers, func(p *peer) bool {
+		if p == from || !b.joinsCrowd(p, m.to, m.found, m.ups) {
+			return false
+		}
+		if b.Links.Queued(p.id, link.Backlog) < p.flying/2 {
+			p.behindUntil = now + behindFor
+		}
+		return now < p.behindUntil
+	})
 	b.budget.waited = b.budget.waited || waits
 	return waits
 }

@@ -86,3 +86,22 @@ func TestSubscribersThatAreBehindSlowTheirPublishers(t *testing.T) {
 	is.run(time.Second)
 	expect(t, "the messages that came", len(host.got), fmt.Sprint(confirmed))
 }
+
+func TestANodeThatIsBehindSlowsPublishersSeveralHopsAway(t *testing.T) {
+	is := newIsland(t, "", "0", "0", "2")
+	last, busy, confirmed := is.nodes[3], true, 0
+	last.Busy = func() bool { return busy }
+	last.Subscribe(Topic{Name: "c"}, 1)
+	is.run(time.Second)
+	var counts []*int
+	for range 400 {
+		counts = append(counts, is.nodes[1].publish("c", strings.Repeat("x", 60000)))
+	}
+	is.run(3 * time.Second)
+	for _, count := range counts {
+		confirmed += max(*count, 0)
+	}
+	busy = false
+	is.run(3 * time.Second)
+	expect(t, "the messages that came", len(last.got), fmt.Sprint(confirmed))
+}

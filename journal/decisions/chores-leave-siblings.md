@@ -25,9 +25,9 @@ Two other bugs had the same cause: a dismissed score came back, and a replaced v
 | Nothing | 26 of 1,500 |
 | 1 | 9 of those 26 |
 | 1, 2, and [a string's `DEL`](../bugs/strings-del-beat-later-adds.md) | 3 of those 26, and 39 of 6,000 |
-| All three | 14 of those 39, before two of them were mended as unlisted conflicts |
+| All three | 1 of 1,500, and 13 of 6,000 |
 
-The count includes histories in which a conflict left the list.
+The earlier counts include histories in which a conflict left the list. The last has none.
 
 ## Compatibility
 

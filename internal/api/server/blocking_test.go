@@ -28,7 +28,9 @@ func TestABlockedConsumerWaitsOutAMerge(t *testing.T) {
 	for _, reason := range []string{order.Unmerged, order.OnItsWay} {
 		f := start(t, Config{Timeout: 200 * time.Millisecond})
 		f.upgraded.Store(true)
+		f.mu.Lock()
 		f.expiry.Reason, f.stalled, f.early = reason, true, 100*time.Millisecond
+		f.mu.Unlock()
 		within(t, 700*time.Millisecond, 10*time.Second, func() { f.dial().script(next, "-TRYAGAIN...") })
 	}
 }

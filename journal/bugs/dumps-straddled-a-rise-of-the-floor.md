@@ -6,7 +6,7 @@
 
 **Cause.** The judge's. Reading all nodes takes virtual time, and the floor rose in it. A missing key's version moves with the floor, and the judge also changes its kind of fingerprint at the first floor.
 
-**Fix.** If any floor has moved during the dumps, the nodes agree again and are read again, up to three times. Each comparison is as strict as before.
+**Fix.** If any floor has moved during the dumps, the nodes agree again and are read again, up to three times. The last reading is judged whole. The earlier ones are judged too, without the versions of missing keys, and by the fingerprint that leaves out markers. A first fix threw them away, and so would have missed a difference that heals with the floor.
 
 **Test.** Both seeds pass, with one and with two further readings.
 

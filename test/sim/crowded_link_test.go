@@ -76,7 +76,7 @@ links:
 	onSeeds(t, mesh, idle(), func(b bench) {
 		b.noteBulk()
 		near, far, epoch := b.probe(b.Machine("a-0")), b.probe(b.Machine("b-2")), b.Machine("a-0").follows
-		b.writeBulk("c-1", 5, 15*time.Second)
+		b.writeBulk("c-1", 5, 30*time.Second)
 		if now := b.Machine("a-0").follows; now != epoch {
 			b.t.Errorf("the epoch went from %v to %v", epoch, now)
 		}

@@ -19,7 +19,7 @@ func TestTheLaterWriteWinsAfterARebootWithWrongClocks(t *testing.T) {
 	t.Parallel()
 	for wrong, gap := range map[time.Duration]time.Duration{time.Hour: 5 * time.Second, 8 * time.Second: 5 * time.Second, in1970: 70 * time.Second} {
 		t.Run(wrong.String(), func(t *testing.T) {
-			unjudged(t, twoPairs, idle(), func(b bench) {
+			onSeeds(t, twoPairs, idle(), func(b bench) {
 				b.set("a-1", "deleted", "old")
 				b.awaitValues("deleted", "old")
 				b.rebootB(wrong)

@@ -126,8 +126,17 @@ sites:
 			b.Start(b.Machine(id), scenario.DiskKept)
 		}
 		// The damaged node may have shown later values, so its own apps get only what is set anew.
-		b.await(10*time.Second, "beds is 12", func(other *Machine) bool { return other == m || slices.Equal(b.values(other, "beds"), []string{"12"}) })
-		b.Run(2 * time.Second)
+		b.await(10*time.Second, "beds is 12", func(other *Machine) bool {
+			return other == m || other.Fresh() && slices.Equal(b.values(other, "beds"), []string{"12"})
+		})
+		for range 20 {
+			b.readNow(m, "beds", func(got string) {
+				if got != "12" {
+					b.t.Errorf("the damaged node gives %q for beds, where it must give 12 or refuse", got)
+				}
+			})
+			b.Run(100 * ms)
+		}
 		b.set("a-0", "chairs", "5")
 		b.set("a-2", "cots", "3")
 		b.Run(time.Second)
@@ -137,6 +146,8 @@ sites:
 			return fingerprint(other.Node.Kept()) == fingerprint(m.Node.Kept())
 		})
 		b.Mend()
+		b.awaitValues("beds", "12")
+		b.wantRead("a-0", "beds", "12")
 	})
 }
 

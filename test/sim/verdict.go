@@ -10,6 +10,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/role/cache"
+	"atoll/internal/storage/store"
 	"atoll/test/drill/check"
 )
 
@@ -82,24 +83,26 @@ func (w *World) Finish() (check.Result, error) {
 		w.failf("the nodes did not converge:%s", w.Describe())
 	}
 	// The dumps take time. A floor that rises meanwhile changes the versions of missing keys, on one node after another.
-	for tries, steady := 0, false; tries < 3 && !steady; tries++ {
-		if tries > 0 {
-			w.RunUntil(mergeLimit, agreed)
-		}
+	// Such a reading is judged without what the floor changes, and another is judged whole.
+	var straddling [][]check.Dump
+	for {
 		floors := w.floors()
-		w.record.Dumps = nil
-		for _, m := range w.machines {
-			if m.Running() {
-				w.record.Dumps = append(w.record.Dumps, w.dump(m, since))
-			}
+		whole, floorless := w.dumps(since)
+		w.record.Dumps = whole
+		if slices.Equal(floors, w.floors()) || len(straddling) == 2 {
+			break
 		}
-		steady = slices.Equal(floors, w.floors())
+		straddling = append(straddling, floorless)
+		w.RunUntil(mergeLimit, agreed)
 	}
 	if i := slices.IndexFunc(w.machines, func(m *Machine) bool { return m.Running() && m.Node.Store() != nil }); i >= 0 {
 		w.judgeLogins(w.machines[i].Node.Store())
 	}
 	w.record.Limits = w.limits()
 	result := w.judge()
+	for _, dumps := range straddling {
+		result.Violations = append(result.Violations, w.judgeWith(dumps).Violations...)
+	}
 	var errs []error
 	for _, fault := range w.faults {
 		errs = append(errs, errors.New(fault))
@@ -110,10 +113,13 @@ func (w *World) Finish() (check.Result, error) {
 	return result, errors.Join(errs...)
 }
 
-// judge runs the checker. A detour leaves the islands undefined while it lasts, but
+func (w *World) judge() check.Result { return w.judgeWith(w.record.Dumps) }
+
+// judgeWith runs the checker. A detour leaves the islands undefined while it lasts, but
 // gives writes no more time than any fault, so a second pass counts waits from its start.
-func (w *World) judge() check.Result {
+func (w *World) judgeWith(dumps []check.Dump) check.Result {
 	run, detours := w.record, w.excusedDetours()
+	run.Dumps = dumps
 	run.Hindered, run.Changes = slices.Concat(run.Hindered, w.full), slices.Clone(run.Changes)
 	for i := range run.Changes {
 		run.Changes[i].Found = w.foundAfter(run.Changes[i].At)
@@ -165,10 +171,23 @@ func (w *World) floors() (all []*record.Floor) {
 	return all
 }
 
-func (w *World) dump(m *Machine, at time.Duration) check.Dump {
-	d := check.Dump{Node: m.index, At: at}
+// dumps reads every running node. The floorless ones leave out what a rising floor
+// changes: the versions of missing keys, and the part of a fingerprint that freeing drops.
+func (w *World) dumps(at time.Duration) (whole, floorless []check.Dump) {
+	for _, m := range w.machines {
+		if m.Running() {
+			all, part := w.dump(m, at)
+			whole, floorless = append(whole, all), append(floorless, part)
+		}
+	}
+	return whole, floorless
+}
+
+func (w *World) dump(m *Machine, at time.Duration) (whole, floorless check.Dump) {
+	whole, floorless = check.Dump{Node: m.index, At: at}, check.Dump{Node: m.index, At: at}
 	if store := m.Node.Store(); store != nil {
-		d.Fingerprint = fmt.Sprintf("%x", fingerprint(store))
+		whole.Fingerprint = fmt.Sprintf("%x", fingerprint(store))
+		floorless.Fingerprint = fmt.Sprintf("%x", store.Stats().Fingerprint)
 	}
 	var keys [][]byte
 	for key := range uint32(w.Keys) {
@@ -179,15 +198,23 @@ func (w *World) dump(m *Machine, at time.Duration) check.Dump {
 		w.failf("%s refused the last reads: %s", m.ID, answer.Refusal)
 	}
 	for i, info := range answer.Infos {
-		key, digest := uint32(i), fnv.New64a()
-		fmt.Fprint(digest, info)
-		e := check.Entry{Key: key, Value: w.parse(key, info.Value, info.Exists), Digest: digest.Sum64()}
-		for _, c := range info.Conflicts {
-			e.History = append(e.History, w.parse(key, c.Value, !c.Deleted))
+		whole.Entries = append(whole.Entries, w.entry(uint32(i), info))
+		if !info.Exists {
+			info.Version = ""
 		}
-		d.Entries = append(d.Entries, e)
+		floorless.Entries = append(floorless.Entries, w.entry(uint32(i), info))
 	}
-	return d
+	return whole, floorless
+}
+
+func (w *World) entry(key uint32, info store.Info) check.Entry {
+	digest := fnv.New64a()
+	fmt.Fprint(digest, info)
+	e := check.Entry{Key: key, Value: w.parse(key, info.Value, info.Exists), Digest: digest.Sum64()}
+	for _, c := range info.Conflicts {
+		e.History = append(e.History, w.parse(key, c.Value, !c.Deleted))
+	}
+	return e
 }
 
 // limits tells the checker how sharply a fault can be placed in time.

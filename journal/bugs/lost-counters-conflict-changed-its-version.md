@@ -11,3 +11,9 @@
 **Test.** `TestALostCountersConflictKeepsItsVersionWhileANodeIsAway`, and the case `types/lost-counters-conflict-changes-its-version`.
 
 **Cost.** The order of three islands' meetings can still decide whether such a field loses.
+
+## A count that had lost already
+
+The same tester found a count that had lost to a rival in its row, and was listed a second time once its head lost too. The head gave it an era, while the store kept its first listing. It now gets none.
+
+**Test.** `TestACountThatHadLostInItsRowKeepsItsVersionAfterItsHeadLoses`, and the case `types/lost-count-is-listed-twice`.

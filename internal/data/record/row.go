@@ -177,7 +177,7 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	lost = slices.DeleteFunc(lost, func(a Sibling) bool { return beaten(&a) && a.exists() })
 	lost = append(lost, hidden.only(func(a *Sibling) bool { return beaten(a) && a.exists() }).siblings...)
 	for i, a := range lost {
-		if beaten(&a) && !a.base.exists && !h.lapsed.Has(a.Dot) {
+		if beaten(&a) && !a.base.exists && !h.lapsed.Has(a.Dot) && !slices.ContainsFunc(hidden.Losing(), a.Is) { // that one is listed already
 			a.base.era = h.eraOfLost(&a.base)
 		}
 		lost[i] = a.losing(&base{dot: a.Dot, stamp: a.Stamp}, lapsed)

@@ -107,3 +107,13 @@ func TestALostCountersConflictKeepsItsVersionWhileANodeIsAway(t *testing.T) {
 		t.Errorf("the versions %v became %v", before, after)
 	}
 }
+
+func TestACountThatHadLostInItsRowKeepsItsVersionAfterItsHeadLoses(t *testing.T) {
+	const lost = "c add hash f; b put hash f; a meets c; a meets b"
+	before, _ := afterTale(t, lost)
+	after, _ := afterTale(t, lost+"; c put string; a meets c; a tidies")
+	version, got := before.store.Inspect(mergedKey).Conflicts[0].Version, after.store.Inspect(mergedKey).Conflicts
+	if len(got) != 2 || got[1].Version != version {
+		t.Errorf("the conflicts are %+v, and want %s once", got, version)
+	}
+}

@@ -36,7 +36,6 @@ func (c *conn) frame(k *call) {
 	if c.tx == nil {
 		c.tx = new(transaction)
 	}
-	c.followWatch(c.tx, k)
 	switch tx := c.tx; {
 	case k.cmd == nil:
 		tx.spoilt = tx.spoilt || tx.open
@@ -114,7 +113,9 @@ const versionBytes = 128
 
 // watch makes k a read of its keys' versions. The host compares them, so a stale one only costs a retry.
 func (tx *transaction) watch(k *call) {
-	tx.justWatched = true
+	if tx.watched == nil {
+		tx.watched = map[string]string{}
+	}
 	for _, key := range k.args[1:] {
 		if _, has := tx.watched[string(key)]; has {
 			continue
@@ -123,7 +124,7 @@ func (tx *transaction) watch(k *call) {
 			k.refusal, tx.spoilt = errTooManyWatched, true
 			return
 		}
-		tx.note(key)
+		tx.watched[string(key)], tx.size = neverRead, tx.size+len(key)+versionBytes
 	}
 	k.cmd = new(*watchCommand)
 	k.cmd.run = func(c *conn, args [][]byte) {
@@ -139,14 +140,6 @@ func (tx *transaction) watch(k *call) {
 		}
 		c.out.Status("OK")
 	}
-}
-
-// note adds a key whose version is yet to be read.
-func (tx *transaction) note(key []byte) {
-	if tx.watched == nil {
-		tx.watched = map[string]string{}
-	}
-	tx.watched[string(key)], tx.size = neverRead, tx.size+len(key)+versionBytes
 }
 
 // versionsToWatch gives nil if a merge is bringing members that one of the versions stands for.

@@ -21,16 +21,14 @@ import (
 type transaction struct {
 	watched  map[string]string // each key's version
 	commands []queued
-	ops      []record.Op       // of the commands
-	keyBytes int               // of the ops
-	keys     map[uint64]bool   // see countKeys
-	size     int               // bytes of arguments and versions
-	scripts  *ownScripts       // nil unless it has a SCRIPT
-	refused  map[string]string // keys that count as watched only once they are named; see followWatch
+	ops      []record.Op     // of the commands
+	keyBytes int             // of the ops
+	keys     map[uint64]bool // see countKeys
+	size     int             // bytes of arguments and versions
+	scripts  *ownScripts     // nil unless it has a SCRIPT
 
 	writes, adds, asks bool
 	open               bool // MULTI has come
-	justWatched        bool
 	spoilt             bool // a command could not join it
 	permitted          int  // see permitQueued
 }

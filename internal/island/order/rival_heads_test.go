@@ -109,9 +109,9 @@ func TestALostCountersConflictKeepsItsVersionWhileANodeIsAway(t *testing.T) {
 }
 
 func TestACountThatHadLostInItsRowKeepsItsVersionAfterItsHeadLoses(t *testing.T) {
-	const lost = "c add hash f; b put hash f; a meets c; a meets b"
+	const lost = "c add hash f; a put hash f; a meets c"
 	before, _ := afterTale(t, lost)
-	after, _ := afterTale(t, lost+"; c put string; a meets c; a tidies")
+	after, _ := afterTale(t, lost+"; b put string; a meets b; a tidies")
 	version, got := before.store.Inspect(mergedKey).Conflicts[0].Version, after.store.Inspect(mergedKey).Conflicts
 	if len(got) != 2 || got[1].Version != version {
 		t.Errorf("the conflicts are %+v, and want %s once", got, version)

@@ -25,6 +25,17 @@ func (n *Node) noteOrigin(size int, fromHome bool) {
 	}
 }
 
+// outnumberedWith reports whether most members are of neither this node's site nor the host's. Only then can the wide side lack both.
+func (n *Node) outnumberedWith(host string) bool {
+	others, hostsSite := 0, n.view.Member(host).Site
+	for _, m := range n.view.Members {
+		if m.Site != n.cfg.Site && m.Site != hostsSite {
+			others++
+		}
+	}
+	return 2*others > len(n.view.Members)
+}
+
 // rooted reports whether this node's site makes most of the writes.
 // That outlasts a burst for as long as a link is thin with it, since a host on the other side would have to fetch it first.
 func (n *Node) rooted(now time.Duration) bool {
@@ -42,7 +53,7 @@ func (n *Node) rooted(now time.Duration) bool {
 	if o.rooted {
 		o.rooted = o.home >= o.all/2 && (n.feed.Rate() >= busyFeed/2 || n.view.Divided())
 	} else { // once the island is divided, the others' writes are few because they are held up
-		o.rooted = o.home > o.all*2/3 && n.feed.Rate() >= busyFeed && !n.view.Divided()
+		o.rooted = o.home > o.all*2/3 && n.feed.Rate() >= busyFeed && !n.view.Divided() && (host == n.cfg.ID || n.outnumberedWith(host))
 	}
 	return o.rooted
 }

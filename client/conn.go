@@ -34,6 +34,11 @@ type conn struct {
 
 // dial returns a connection that has logged in and taken on the session's token.
 func (c *Client) dial(ctx context.Context, addr string, s *stay) (*conn, error) {
+	return c.open(ctx, addr, s, c.greet)
+}
+
+// open returns a connection that has logged in, and on which first has succeeded.
+func (c *Client) open(ctx context.Context, addr string, s *stay, first func(*conn) error) (*conn, error) {
 	life := c.life
 	if s != nil {
 		life = s.life
@@ -47,7 +52,10 @@ func (c *Client) dial(ctx context.Context, addr string, s *stay) (*conn, error) 
 	}
 	cn := &conn{addr: addr, stay: s, socket: socket, detach: context.AfterFunc(life, func() { socket.Close() })}
 	stop := context.AfterFunc(ctx, cn.close)
-	if err = c.greet(cn); !stop() && err == nil {
+	if err = c.logIn(cn); err == nil {
+		err = first(cn)
+	}
+	if !stop() && err == nil {
 		err = unreachable(addr, ctx.Err())
 	} else if err != nil && says(err, phrase.TooManyClients) { // only here, since a script's error may have any words
 		err = unreachable(addr, errors.New(phrase.TooManyClients+" reached"))
@@ -72,7 +80,7 @@ func (h heeded) Read(b []byte) (int, error) {
 	return h.Conn.Read(b)
 }
 
-func (c *Client) greet(cn *conn) error {
+func (c *Client) logIn(cn *conn) error {
 	var stream net.Conn = heeded{cn.socket, c.opts.ReplyTimeout}
 	if c.opts.TLS != nil {
 		config := c.opts.TLS.Clone()
@@ -92,6 +100,10 @@ func (c *Client) greet(cn *conn) error {
 			return err
 		}
 	}
+	return nil
+}
+
+func (c *Client) greet(cn *conn) error {
 	// A node of another mesh must say so before it is sent any write.
 	cn.send(sessionCommand, ifLostOption)
 	if token := c.session.token(); token != "" {

@@ -162,6 +162,8 @@ func (c *Client) attempt(ctx context.Context, until time.Time, calls []*call, cn
 	}
 	if cn != nil {
 		replies, err = c.send(ctx, cn, calls)
+	} else if unmet(err) && !slices.ContainsFunc(calls, (*call).needsSession) {
+		replies, err = c.sendBare(ctx, s, calls)
 	}
 	stopped, stuck, refused, keep := c.stopped(ctx), false, false, false
 	for i, k := range calls {
@@ -190,7 +192,7 @@ func (c *Client) attempt(ctx context.Context, until time.Time, calls []*call, cn
 	if keep {
 		return cn, nil
 	}
-	if err == nil {
+	if err == nil && cn != nil {
 		c.putBack(cn)
 	}
 	switch {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -74,7 +73,7 @@ func (m *memory) join(token string, shown bool) error {
 		return nil
 	}
 	more, mesh, err := session.Parse([]byte(token))
-	if err == nil && m.mesh != session.Nameless && mesh != session.Nameless && mesh != m.mesh {
+	if err == nil && m.text != "" && mesh != m.mesh {
 		err = session.ErrOtherMesh
 	}
 	if err != nil {
@@ -83,7 +82,7 @@ func (m *memory) join(token string, shown bool) error {
 	if !shown {
 		more = session.Token{ID: more.ID, Floor: more.Floor, Seal: more.Seal, Keys: more.Keys, Overwrites: more.Overwrites, Dropped: more.Dropped, Node: more.Node, Left: more.Left}
 	}
-	m.seen, m.mesh = m.seen.Join(more), cmp.Or(mesh, m.mesh)
+	m.seen, m.mesh = m.seen.Join(more), mesh
 	m.text = string(m.seen.Text(m.mesh))
 	return nil
 }

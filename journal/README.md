@@ -679,6 +679,7 @@ By the name of the file.
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
 - [`init` accepted a well-known phrase as the secret](bugs/well-known-secret.md)
 - [A token let guesses of a given secret be tested](bugs/token-tests-a-given-secret.md)
+- [A node that had not met its mesh guessed at tokens](bugs/unmet-node-guessed-at-tokens.md)
 - [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
 - [A woken node served `default` after it was turned off](bugs/woken-node-served-default.md)
 - [A watch went back, and an ID ran twice, in a merge behind a thin link](bugs/word-of-a-write-took-a-watch-back.md)

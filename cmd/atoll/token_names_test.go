@@ -1,9 +1,12 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"testing"
+	"time"
 
+	"atoll/client"
 	"atoll/internal/data/secret"
 	"atoll/internal/data/session"
 	"atoll/internal/role/member"
@@ -39,7 +42,7 @@ func TestATokenOwesNothingToAGivenSecret(t *testing.T) {
 	joiner := start(dirs[1], "n1", founder)
 	name := nameAt(joiner)
 	user{t, joiner.Options().Addr}.await("OK", "set", "beds", "12")
-	if name == implied.Token() || name == session.Nameless || nameAt(founder) != name {
+	if name == implied.Token() || nameAt(founder) != name {
 		t.Fatalf("the nodes have the names %x and %x, and the secret gives %x", nameAt(founder), name, implied.Token())
 	}
 	founder.stop()
@@ -58,5 +61,28 @@ func TestATokenOwesNothingToAGivenSecret(t *testing.T) {
 	eventually(t, "the older name", func() bool { return nameAt(joiner) == implied.Token() })
 	for _, either := range []uint32{name, implied.Token()} {
 		meshtest.Must(t, elder.Do(t.Context(), "ATOLL.SESSION", session.Token{}.Text(either)).Err())
+	}
+}
+
+func TestANodeWithNoNameGivesNoTokenButReportsOnItself(t *testing.T) {
+	t.Parallel()
+	given := fileWith(t, "given", "tide and gull, wharf 81 by kelp")
+	addr := serveNode(t, append([]string{"--dir", t.TempDir(), "--id", "n1", "--secret-file", given}, anyLoopbackPorts...)...).Options().Addr
+	c, err := client.New(client.Options{Addrs: []string{addr}, RetryFor: -1, ReplyTimeout: time.Minute})
+	meshtest.Must(t, err)
+	defer c.Close()
+	if _, err := c.Do(t.Context(), "GET", "beds"); !errors.Is(err, client.ErrStale) {
+		t.Errorf("a read gave %v", err)
+	}
+	if _, err := c.Do(t.Context(), "SET", "beds", 7); !errors.Is(err, client.ErrTryAgain) {
+		t.Errorf("a write gave %v", err)
+	}
+	for _, r := range c.DoMany(t.Context(), []any{"ping"}, []any{"INFO", "atoll"}, []any{"ATOLL.STATUS"}, []any{"ATOLL.MESH"}) {
+		if r.Err != nil || r.Value == nil {
+			t.Errorf("a report gave %v", r)
+		}
+	}
+	if c.Token() != "" {
+		t.Errorf("the session has the token %s", c.Token())
 	}
 }

@@ -10,12 +10,12 @@
 
 - A node that has met its mesh and got no name knows that the mesh is from an earlier release, and keeps the old name.
 - Sites that were founded apart keep all their names, take tokens with any, and give the oldest to new sessions. A session keeps its first name, since the Go client refuses a change.
-- A new node holds `ATOLL.SESSION` for up to its first 2.4 s, until it has a name. After that it gives a nameless token, which any node of this release takes.
+- A new node holds `ATOLL.SESSION` for up to its first 2.4 s, until it has a name. After that it refuses for now; see [unmet-node-guessed-at-tokens.md](unmet-node-guessed-at-tokens.md).
 - `atoll recover` in an empty folder draws a name too. That mesh cannot know its earlier one, so it takes a token with any, and refuses it by its records as before.
 
 **Tests.** `TestATokenOwesNothingToAGivenSecret` fails without the fix. `TestASessionKeepsItsFirstName` and `TestTheOldestNameStays` cover the rules.
 
-**Cost.** About 20 bytes at the start of each link, only in such meshes. A token of a site that was founded apart gets `ERR`, where it got `STALE`, until a first file or link has come from there. A Go client of 0.4.0 whose session is nameless, or has another name of the same mesh, refuses `Resume` of a token with the oldest.
+**Cost.** About 20 bytes at the start of each link, only in such meshes. A token of a site that was founded apart gets `ERR`, where it got `STALE`, until a first file or link has come from there. A Go client of 0.4.0 whose session has another name of the same mesh refuses `Resume` of a token with the oldest.
 
 **Left.** A mesh that release 0.4.0 or earlier founded with a given secret keeps its name (`TestOpenATokenOfAnEarlierReleasesMeshLetsAGivenSecretBeTested`). No new name can close that:
 

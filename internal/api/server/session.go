@@ -131,18 +131,28 @@ func (c *conn) token(args [][]byte) {
 		c.out.Error(arityError("atoll.session"))
 		return
 	}
+	mesh, hasName := c.meshName()
 	// IFLOST keeps a write that a lost connection left unanswered below the session's next; that gain was not measured. A
 	// client must ask for it, since it has to keep the token. Use it in any client that moves a session between nodes, as
 	// the Go client does. See journal/decisions/session-order.md.
 	if len(args) == 2 && named(args[1], "iflost") {
-		c.tokenIfLost()
+		if c.tokenName.refusedIfLost = !hasName; hasName {
+			c.tokenIfLost(mesh)
+		} else {
+			c.refuseToken(errUnmet)
+		}
 		return
 	}
-	taken, mesh, process := c.taken, c.meshName(), c.server.process
+	if c.tokenName.refusedIfLost || !hasName && len(args) == 1 {
+		c.tokenName.refusedIfLost = false
+		c.refuseToken(errUnmet)
+		return
+	}
+	taken, process := c.taken, c.server.process
 	if len(args) == 2 {
 		more, from, err := c.server.decodeToken(args[1])
 		if err != nil {
-			c.out.Error("ERR " + err.Error())
+			c.refuseToken(err)
 			return
 		}
 		var explained bool
@@ -165,21 +175,21 @@ func (c *conn) token(args [][]byte) {
 	taken = c.sealed(taken)
 	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
 	if err != nil {
-		c.out.Error("ERR " + err.Error())
+		c.refuseToken(err)
 		return
 	}
 	c.taken, c.brought, c.joined = taken, taken.Need(process), meshTime
-	c.resumed, c.tokenName.mesh = c.resumed || len(args) == 2, mesh
+	c.resumed, c.tokenName = c.resumed || len(args) == 2, tokenName{mesh: mesh, isSet: true}
 	c.firstRead.spared = len(taken.There)+len(taken.Elsewhere) > 0
 	c.out.Bulk(token)
 }
 
 // tokenIfLost sets a ceiling for the connection's next writes, and gives a token whose
 // floor is above it. An app that gets no answer to them is then as safe as after UNCERTAIN.
-func (c *conn) tokenIfLost() {
+func (c *conn) tokenIfLost(mesh uint32) {
 	c.taken.ID, c.ceiling = c.sessionID(), c.server.ceilingAt(c.now)
 	c.taken.Seal = c.sealed(session.Token{Floor: c.ceiling, Seal: c.taken.Seal}).Seal // an old client keeps only the ordinary token's
-	c.out.Bulk(c.sealed(c.taken.IfLost(c.ceiling)).WithWait(c.waitFor(c.taken.Floor)).Text(c.meshName()))
+	c.out.Bulk(c.sealed(c.taken.IfLost(c.ceiling)).WithWait(c.waitFor(c.taken.Floor)).Text(mesh))
 }
 
 // Ceiling is the greatest stamp of a write that has come by now, unless its floor is higher.

@@ -15,9 +15,6 @@ import (
 //	mesh (4 bytes) | Token | CRC-32 of both (4 bytes)
 const textPrefix = "a1."
 
-// Nameless is the mesh of a session that began on a node which had yet to learn its name. Any mesh takes it.
-const Nameless = 0
-
 // Why a token cannot be taken on.
 var (
 	ErrMalformed = errors.New("malformed session token")

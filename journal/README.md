@@ -222,6 +222,7 @@ By the name of the file.
 - [A log that nobody read took its node out of the mesh](bugs/blocked-log.md)
 - [A blocked reader outlasted its user](bugs/blocked-reader-outlasted-its-user.md)
 - [A blocked reader with no keeper got no error, and skipped entries](bugs/blocked-reader-skipped-entries.md)
+- [A blocking read behind a large reply crashed its node](bugs/blocking-read-behind-a-large-reply-crashed-its-node.md)
 - [Bulk writes at the host's site sent the host to and fro](bugs/bulk-writes-unseated-the-host.md)
 - [A subscriber with many patterns got no replies, and its node never stopped](bugs/busy-subscriber.md)
 - [A cache that joined an island with no keeper served a value that it knew was old](bugs/cache-among-strays-served-old.md)
@@ -233,6 +234,7 @@ By the name of the file.
 - [In a merge, caches turned to the other side's keeper, and then refused every read](bugs/caches-crossed-a-merge.md)
 - [A cancelled or held-up write replaced its app's next](bugs/cancelled-write-ran-late.md)
 - [A carried file split a mesh in the middle of its upgrade](bugs/carried-file-split-an-upgrade.md)
+- [A carried member was lost at its second expiry](bugs/carried-member-was-lost-at-its-second-expiry.md)
 - [Carried values vanished behind a slow clock](bugs/carried-values-vanished-behind-a-slow-clock.md)
 - [A category brought back a revoked `FLUSHDB`](bugs/category-brought-back-flush.md)
 - [After a gap, a changed stream gave no event](bugs/changed-stream-gave-no-event.md)
@@ -260,6 +262,7 @@ By the name of the file.
 - [A node that crashed went back on its last 2 s](bugs/crash-forgot-what-was-shown.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
 - [One pop in a merge that was then cut stopped its queue](bugs/cut-merge-stopped-a-queue.md)
+- [A split that cuts a merge short can swap one writer's entries](bugs/cut-merge-swaps-a-writers-entries.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
 - [The dashboard's lists misled](bugs/dashboard-lists.md)
 - [The status said that all was well while a spare path was dead](bugs/dead-spare-path.md)
@@ -275,6 +278,7 @@ By the name of the file.
 - [A parcel that did not fit was dropped](bugs/dropped-parcel.md)
 - [A standby dropped a proposal, and writes stopped for good](bugs/dropped-proposal.md)
 - [A dropped tail came back in three more ways](bugs/dropped-tail-came-back.md)
+- [The simulator's last dumps straddled a rise of the floor](bugs/dumps-straddled-a-rise-of-the-floor.md)
 - [Each keeper that restarted began the wait for a split anew](bugs/each-restart-renewed-the-wait.md)
 - [An earlier DESTROY or DELCONSUMER silently beat later writes](bugs/earlier-delete-beat-later-group-writes.md)
 - [An earlier SETID beat a later one](bugs/earlier-setid-beat-a-later-one.md)
@@ -343,6 +347,8 @@ By the name of the file.
 - [A slow Go watch fell behind with no warning](bugs/go-slow-watch.md)
 - [The Go client's watch missed merged members](bugs/go-watch-missed-merged-members.md)
 - [A group was given a deleted entry in a merge](bugs/group-got-a-deleted-entry-in-a-merge.md)
+- [A group missed a restored entry that it had never had](bugs/group-missed-a-restored-entry.md)
+- [In a merge, a group missed the entries that its own app had added](bugs/group-missed-its-apps-entries-in-a-merge.md)
 - [A group that read many streams never got an entry](bugs/group-of-many-streams-never-delivered.md)
 - [A test of half-closing HTTPS clients failed now and then](bugs/half-close-test-flaked.md)
 - [A split while keys were freed lost a count](bugs/half-freed-counter-lost-a-count.md)
@@ -364,6 +370,7 @@ By the name of the file.
 - [An HTTP client that closed its sending side got 503](bugs/http-half-close.md)
 - [`PATCH` could not change a collection's deadline](bugs/http-patch-refused-collections.md)
 - [HTTP gave an unknown user `default`'s rights](bugs/http-unknown-user.md)
+- [A node on a busy machine froze itself for up to 14 s](bugs/huge-pages-froze-a-node.md)
 - [After a thin link failed, an ID ran twice on one connection](bugs/id-ran-twice-after-a-thin-link-failed.md)
 - [An ID with an expired run counted zero](bugs/id-with-an-expired-run-counted-zero.md)
 - [IDs alone made a store of one key full](bugs/ids-filled-the-store.md)
@@ -384,6 +391,7 @@ By the name of the file.
 - [Keys deleted in a backup stayed in memory](bugs/keys-deleted-in-a-backup-stayed-in-memory.md)
 - [A keeper that came back behind stopped the reads of its site's caches](bugs/lagging-keeper.md)
 - [Large expired values stopped the sweep](bugs/large-expired-values-stopped-the-sweep.md)
+- [A large hash that had lost stopped every listing of conflicts](bugs/large-loser-stopped-every-listing.md)
 - [Unread MGETs exhausted memory, and made other MGETs "too large"](bugs/large-replies.md)
 - [A cache refused for good what a keeper answered](bugs/large-states-on-a-cache.md)
 - [Large values kept a fast clock's deadline](bugs/large-values-kept-a-fast-clocks-deadline.md)
@@ -398,6 +406,7 @@ By the name of the file.
 - [A link kept one root key for life, and a snapshot repeated its nonces](bugs/link-keys.md)
 - [Keys that were stolen once opened a link for life, and a snapshot could repeat nonces](bugs/links-kept-their-first-keys.md)
 - [A listed loser left the history at a later merge](bugs/listed-loser-left-the-history.md)
+- [A member's conflict left the list](bugs/listed-member-left-the-list.md)
 - [An import or a restore never ended behind a thin link](bugs/load-on-a-thin-link.md)
 - [A log that was put back to an earlier state passed for whole](bugs/log-put-back-passed-for-whole.md)
 - [An ID ran twice, since one absent node was taken to be harmless](bugs/lone-keeper-and-newcomer.md)
@@ -410,6 +419,7 @@ By the name of the file.
 - [Displaced losers lived only in memory, and spread slowly](bugs/losers-only-in-memory.md)
 - [A losing DESTROY erased deliveries, and a SETID revived removed ones](bugs/losing-destroy-erased-many-deliveries.md)
 - [A DESTROY that lost still erased pending entries](bugs/losing-destroy-erased-pending-entries.md)
+- [A lost counter's conflict changed its version](bugs/lost-counters-conflict-changed-its-version.md)
 - [A copy with one bad byte called itself whole, and served the value from before](bugs/lost-frame-of-unknown-extent.md)
 - [A backup of 200 users did not restore](bugs/many-users-did-not-restore.md)
 - [Many users kept two hosts after a heal](bugs/many-users-kept-two-hosts.md)
@@ -419,6 +429,7 @@ By the name of the file.
 - [A merge's excuse for old answers had no end](bugs/merge-excuse-had-no-end.md)
 - [One host granted a lock that the other side had granted](bugs/merge-granted-a-lock-twice.md)
 - [A merge hid writes from a subscriber](bugs/merge-overtook-a-subscriber.md)
+- [Merged entries of a stream came with no event (open, seen once)](bugs/merged-entries-gave-no-event.md)
 - [Members that a merge brought gave no event](bugs/merged-members-gave-no-event.md)
 - [A keeper's MGET read across a gap](bugs/mget-read-across-a-gap.md)
 - [MGET showed half an MSET in a merge, or for a whole split](bugs/mget-torn-in-a-merge-or-split.md)
@@ -438,6 +449,7 @@ By the name of the file.
 - [Small writes to keys with large values or losers were refused for ever](bugs/old-data-refused-writes.md)
 - [A keeper with an old disk ignored its witness if it had started alone](bugs/old-disk-that-starts-alone.md)
 - [A horizon of an earlier release removed new losers](bugs/old-horizon-after-an-upgrade.md)
+- [In a half-upgraded mesh, the Go client called a saved transaction rejected](bugs/old-node-rejected-a-saved-transaction.md)
 - [In an upgrade, many users kept the old nodes from revoking a right](bugs/old-nodes-refused-revocations.md)
 - [Old reads after a brief or one-sided meeting](bugs/old-reads-after-a-brief-meeting.md)
 - [The old secret went on working after a change](bugs/old-secret-remembered.md)
@@ -455,6 +467,7 @@ By the name of the file.
 - [One node sent all the beacons, and hid its island from those out of its range](bugs/one-speaker-hid-its-island.md)
 - [Idle connections took the files that the disk needed](bugs/open-files.md)
 - [The last open seeds](bugs/open-seeds.md)
+- [The order of three islands' meetings decided which members lost (partly open)](bugs/order-of-meetings-decided-the-members.md)
 - [The order of merging decided an expiry](bugs/order-of-merging-decided-an-expiry.md)
 - [Other traffic's queue moved the host, and stopped every site](bugs/others-queue-moved-the-host.md)
 - [Outgrown hubs took the standby, and stopped new keys](bugs/outgrown-hubs.md)
@@ -472,6 +485,7 @@ By the name of the file.
 - [A node with no whole copy brought the end of a log, and `MGET` read across the gap](bugs/partial-log-tore-a-read.md)
 - [A parting closed links that worked](bugs/parting-closed-sound-links.md)
 - [A parting closed a sound link to a third site](bugs/parting-closed-the-way-round.md)
+- [A value that lost only in passing stayed listed](bugs/passing-loser-stayed-listed.md)
 - [A path that dropped large packets stopped most of the mesh](bugs/path-drops-large-packets.md)
 - [A peer's pause counted as a break, and put off a failover (open)](bugs/pause-counted-as-a-break.md)
 - [A site that paused with its host served a deleted user](bugs/paused-site-served-a-deleted-user.md)
@@ -485,11 +499,13 @@ By the name of the file.
 - [A polite stop took over 5 s, or stayed standby](bugs/polite-stop-overran.md)
 - [An app that polled its watch fell ever further behind](bugs/polled-watch-fell-behind.md)
 - [A write on one connection replaced a later one on another](bugs/pool-order.md)
+- [A job that was popped in a split was popped again in the merge](bugs/popped-job-returned-in-a-merge.md)
 - [A write that a proxy held for 50 ms lost its app's next](bugs/proxy-brief-hold-lost-a-value.md)
 - [A write that a proxy held replaced its app's next](bugs/proxy-held-write.md)
 - [A quiet keeper with many hashes froze every two minutes](bugs/quiet-keeper-froze-for-a-collection.md)
 - [A slow client of `ATOLL.WATCH` was sent old values (fixed in the node)](bugs/raw-watch-gave-old-values.md)
 - [A slow app's watched values grew old in its socket](bugs/raw-watch-piled-up-in-the-socket.md)
+- [In a merge, a read went back on what a script had shown](bugs/read-went-back-after-a-script-in-a-merge.md)
 - [A reader got one writer's entries out of order](bugs/reader-got-one-writers-entries-swapped.md)
 - [Consumers that read their own pending entries stopped all writes](bugs/reading-own-pending-stopped-all-writes.md)
 - [The README's test command failed on an idle machine](bugs/readme-tests-starved-each-other.md)
@@ -512,6 +528,12 @@ By the name of the file.
 - [A refused `WATCH` spoiled a pooled connection's next transaction](bugs/refused-watch-spoiled-a-pooled-connection.md)
 - [A pipeline that read its own writes ran out of time](bugs/pipeline-that-read-its-writes-was-refused.md)
 - [The Go client left a healthy node, and stayed on one that could not serve it](bugs/go-client-left-or-kept-the-wrong-node.md)
+- [A removal took the deadline off a set that was made anew](bugs/removal-took-a-new-sets-deadline.md)
+- [A field that an app renamed over its own became a conflict](bugs/renamed-field-was-its-own-rival.md)
+- [A renewed stream's reader got its entries again (partly open)](bugs/renewed-stream-repeated-its-entries.md)
+- [A restore gave a live group the place of a destroyed one](bugs/restore-gave-a-group-a-destroyed-ones-place.md)
+- [A restore listed a dismissed counter again (partly open)](bugs/restore-listed-a-grown-counter-again.md)
+- [A restored conflict lost its node's name](bugs/restored-conflict-lost-its-node.md)
 - [A restored user regained a right that a merge had denied](bugs/restored-user-regained-a-revoked-right.md)
 - [A remembered password beat the environment's](bugs/remembered-password-beat-the-environment.md)
 - [A removed member came back in a merge](bugs/removed-member-returned-in-a-merge.md)
@@ -567,6 +589,7 @@ By the name of the file.
 - [A scan listed the reserved key of a row](bugs/scan-listed-a-rows-key.md)
 - [A listing never ended when its pages went to different nodes](bugs/scan-never-ended.md)
 - [Many scans through a cache deposed its keepers](bugs/scans-deposed-keepers.md)
+- [What a script has shown in a merge can still go back (open)](bugs/script-goes-back-after-a-cut-merge.md)
 - [Scripts gave other numbers than Redis, or stopped halfway where it goes on](bugs/scripts-differed-from-lua.md)
 - [A script's own error passed for a refusal](bugs/scripts-error-passed-for-a-refusal.md)
 - [Scripts shared one TIME](bugs/scripts-shared-one-time.md)
@@ -627,13 +650,17 @@ By the name of the file.
 - [A copy within the limits was refused if its target had the same members](bugs/store-over-old-members-was-refused.md)
 - [In a merge, commands on a stream missed the app's own entries and group](bugs/stream-commands-missed-own-entries.md)
 - [Two tests of long input failed under the race detector](bugs/stream-tests-under-the-race-detector.md)
+- [A stream was joined under a head that had expired](bugs/stream-was-joined-under-an-expired-head.md)
+- [A string's `DEL` beat later adds to a set](bugs/strings-del-beat-later-adds.md)
 - [A pipeline of subscriptions was answered late](bugs/subscribe-pipeline-late.md)
+- [A subscriber that changes nodes hears messages twice (open)](bugs/subscriber-hears-a-message-twice.md)
 - [Subscribers missed events, and were not told](bugs/subscribers-not-told.md)
 - [A confirmed subscription heard nothing](bugs/subscription-after-a-refused-one.md)
 - [A new keeper froze at the end of its first parcel](bugs/survivors-held-the-loop.md)
 - [Sweeps while the last fixes came in](bugs/sweeps-during-the-fixes.md)
 - [Sweeps during the fixes for release 0.4](bugs/sweeps-of-0.4.md)
 - [A take, a put and a take in one transaction were never accepted](bugs/take-put-take-was-refused.md)
+- [A member's tally began again after a `DEL`](bugs/tally-began-again-after-a-delete.md)
 - [A site that rejoined over a thin link could not use its own collections](bugs/thin-merge-refused-collection-writes.md)
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
 - [A third island's collection undid an expiry](bugs/third-collection-undid-an-expiry.md)

@@ -2,7 +2,7 @@
 
 **Found by** a model-run tester of the core. 0.4.0 has it too. **It is open.**
 
-**How it shows.** A far app adds entry 2 in a split, and 3 under the common host, before the merge has brought 2. A second split follows. The host's side reads 3, and gets 2 only at the next heal.
+**How it shows.** A far app adds entry 2 in a split, and 3 under the common host, before the merge has brought 2. A second split follows. The host's side reads 3, and gets 2 only at the next heal. In that next merge the writer's own group can get the newer entry first too, probably for the same reason.
 
 **Cause.** Entry 3 [waits](../decisions/streams.md) while 2 is on its way. Once 2 is out of reach, the host lets its readers go on.
 

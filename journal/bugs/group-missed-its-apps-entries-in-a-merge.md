@@ -14,4 +14,6 @@
 
 **Test.** `TestAGroupInAMergeSkipsNoEntryThatItsAppsNodeHas`, `TestABlockedConsumerWaitsOutAMerge`, and the case `record/group-misses-own-entries-in-a-merge`.
 
+`TestWritesToNamedMembersOfALargeCollectionGoOnInAMerge` had required this very read to go on. It now requires that of a far group with no backlog, and of the same group at the host's site.
+
 **Cost.** None outside a merge. In one, a far consumer's first read waits two round trips. With a backlog of over 32 KiB of changes, it gets its entries only as the merge brings them.

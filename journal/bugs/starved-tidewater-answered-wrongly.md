@@ -19,6 +19,8 @@ Nine nodes on an idle machine show the first: a thin link and then a cut gave 36
 
 A real fault here would be a node that goes back on what it showed through another. So the checker now holds every answer about a counter to the highest total that its node has shown, on any connection. Before, it held only increments to that, and only after a detour.
 
+With both faults mended, a run on 19 cores collapsed as before, and broke only `short-outage`. One on 16 cores ended at the kill, since its nodes agreed on no host. The first record is gone, so its cause is inferred from the repeats.
+
 **Test.** `TestADetourIsKnownByItsCountAlone`, two stories in `caches_test.go`, and the drill `thin-then-cut`.
 
 **Cost.** None. The waits on too few cores are real, and stay in the known issues.

@@ -266,14 +266,19 @@ func TestWritesToNamedMembersOfALargeCollectionGoOnInAMerge(t *testing.T) {
 			b.runs("b-1", "HSET beds a 1 b 2 c 3; HDEL beds c; EXPIRE beds 900")
 			id = entriesIn(b.runs("b-1", "XADD jobs * n 1").Old)[0][1]
 			b.makeLarge("b-1", record.TypeStream, "jobs")
-			b.runs("b-1", "XGROUP CREATE jobs g 0; XREADGROUP GROUP g ann COUNT 1 STREAMS jobs >")
+			b.runs("b-1", "XGROUP CREATE jobs g 0; XREADGROUP GROUP g ann COUNT 1 STREAMS jobs >; XGROUP CREATE jobs abreast $")
 		})
-		for _, command := range []string{"HDEL beds a", "HINCRBY beds b 1", "XADD jobs * n 2", "XADD jobs MAXLEN ~ 1000 * n 3", "XREADGROUP GROUP g bob STREAMS jobs >", "XACK jobs g " + id} {
+		for _, command := range []string{"HDEL beds a", "HINCRBY beds b 1", "XADD jobs * n 2", "XADD jobs MAXLEN ~ 1000 * n 3", "XREADGROUP GROUP abreast bob STREAMS jobs >", "XACK jobs g " + id} {
 			if result := b.runs("b-1", command); result.Status != record.Applied {
 				b.t.Errorf("%s has done nothing: %q", command, result.Old)
 			}
 		}
-		others := []string{"HLEN beds; SET n 1", "RENAME beds old", "XTRIM jobs MAXLEN 1", "XADD jobs MAXLEN 1 * n 4", "XREADGROUP GROUP g ann STREAMS jobs 0"}
+		// A group with a backlog goes on only where no app can have seen that.
+		const behind = "XREADGROUP GROUP g bob STREAMS jobs >"
+		if got := entriesIn(b.runs("a-1", behind).Old); len(got) != 2 {
+			b.t.Errorf("at the host's site, the group gives %v", got)
+		}
+		others := []string{behind, "HLEN beds; SET n 1", "RENAME beds old", "XTRIM jobs MAXLEN 1", "XADD jobs MAXLEN 1 * n 4", "XREADGROUP GROUP g ann STREAMS jobs 0"}
 		for i, o := range b.runAll("b-1", others...) {
 			if o.Fate != order.Refused {
 				b.t.Errorf("%s has run without its rows", others[i])

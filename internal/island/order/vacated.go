@@ -8,7 +8,8 @@ import (
 // vacates reports whether an app has removed the last member in reach of the open collection, while a split keeps other rows away.
 func (s *sequencer) vacates(o *opened) bool {
 	key := o.step.op.Key
-	return s.Level >= level.Vacating.Level && !s.isChore() && s.veto == record.Applied && o.kind != record.TypeStream &&
+	_, away := s.lacked(key, &o.head) // which needs no copy of the index
+	return len(away) > 0 && s.Level >= level.Vacating.Level && !s.isChore() && s.veto == record.Applied && o.kind != record.TypeStream &&
 		s.wholeness(key, &o.head) == parted && s.draftOf(key, &o.head).Len() == 0
 }
 

@@ -32,6 +32,7 @@ const topicsPerMessage = 256
 type Links interface {
 	Send(peer string, class link.Class, msg []byte)
 	Queued(peer string, class link.Class) int
+	Unacked(peer string, class link.Class) int
 }
 
 // A Route is the node's way to its host.

@@ -42,7 +42,10 @@ func (n *node) Send(to string, class link.Class, msg []byte) {
 	n.out = append(n.out, packet{to, class, msg})
 }
 
-func (n *node) Queued(to string, class link.Class) int {
+// A stuck link is a long one: what it has yet to deliver is in the air, and not in its queue.
+func (n *node) Queued(string, link.Class) int { return n.parcel }
+
+func (n *node) Unacked(to string, class link.Class) int {
 	queued := n.parcel
 	for _, p := range n.out {
 		if n.stuck && p.to == to && p.class == class {

@@ -163,13 +163,13 @@ func (b *Broker) awaitsSubscribers(to Topic, patterns []string) bool {
 }
 
 // awaitsPeer holds a message back while a node that it must go on to is behind, so that its publisher is slowed and it is not lost.
-// A link that is full holds nothing back: every other site would get its pace. That shows in its queue, which has most of what flies.
+// A link that is full holds nothing back: every other site would get its pace. Such a link, long or short, has yet to deliver most of what flies.
 func (b *Broker) awaitsPeer(now time.Duration, m *heldMessage, from *peer) bool {
 	waits := slices.ContainsFunc(b.peers, func(p *peer) bool {
 		if p == from || !b.joinsCrowd(p, m.to, m.found, m.ups) {
 			return false
 		}
-		if b.Links.Queued(p.id, link.Backlog) < p.flying/2 {
+		if b.Links.Unacked(p.id, link.Backlog) < p.flying/2 {
 			p.behindUntil = now + behindFor
 		}
 		return now < p.behindUntil

@@ -208,6 +208,14 @@ func (e *Endpoint) Queued(peer string, class Class) int {
 	return 0
 }
 
+// Unacked is Queued, with the bytes that the peer is not yet known to have.
+func (e *Endpoint) Unacked(peer string, class Class) int {
+	if l := e.linkTo(peer); l != nil {
+		return int(l.out[class].end - l.out[class].floor)
+	}
+	return 0
+}
+
 // SetAddresses gives a live link more paths to try, in place of those given before.
 func (e *Endpoint) SetAddresses(peer string, addrs []netip.AddrPort) {
 	if l := e.byPeer[peer]; l != nil {

@@ -16,6 +16,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A site that lost a thin link could not read its own collections](bugs/cut-site-refused-its-collections.md)
 - [A damaged keeper went back beside a stale one](bugs/damaged-keeper-went-back.md)
 - [After a cut merge, a `DEL` erased members that its island had never had](bugs/del-after-a-cut-merge-erased-unseen-members.md)
+- [After a cut merge, a `DEL` erases a stream's entries that its island has never had](bugs/del-after-a-cut-merge-erases-unseen-entries.md)
 - [An emptied collection existed until the heal](bugs/emptied-collection-existed-in-a-split.md)
 - [A node below its floor could not read what it had just set](bugs/floor-refused-keys-set-since.md)
 - [With its disks full and a node away, an island refused every read](bugs/full-disks-and-an-absent-node-refused-reads.md)
@@ -521,12 +522,14 @@ By the name of the file.
 - [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
 - [Publishers stalled a node with many subscribers or patterns](bugs/publishers-stalled-their-subscribers-node.md)
 - [A busy node's subscribers lost confirmed messages](bugs/busy-node-lost-other-channels-messages.md)
+- [A subscriber behind a long link stalled other sites' messages](bugs/long-link-stalled-other-sites-messages.md)
 - [One write that could never run got its pipeline refused](bugs/one-bad-write-refused-its-pipeline.md)
 - [A node forgot loaded scripts, and a transaction could not load one](bugs/loaded-scripts-were-forgotten.md)
 - [A blocked `XREAD` ended if its key had another type for a moment](bugs/blocked-reader-ended-by-another-type.md)
 - [Pipelined transactions lost their messages, and the Go client's could hold none](bugs/publishing-transactions-lost-messages.md)
 - [A refused `WATCH` spoiled a pooled connection's next transaction](bugs/refused-watch-spoiled-a-pooled-connection.md)
 - [A pipeline that read its own writes ran out of time](bugs/pipeline-that-read-its-writes-was-refused.md)
+- [On a cache, a pipeline that reads its own hash runs out of time](bugs/cache-refuses-a-pipeline-that-reads-its-hash.md)
 - [The Go client left a healthy node, and stayed on one that could not serve it](bugs/go-client-left-or-kept-the-wrong-node.md)
 - [A removal took the deadline off a set that was made anew](bugs/removal-took-a-new-sets-deadline.md)
 - [A field that an app renamed over its own became a conflict](bugs/renamed-field-was-its-own-rival.md)

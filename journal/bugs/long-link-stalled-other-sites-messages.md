@@ -1,11 +1,13 @@
-# A subscriber behind a long link stalled other sites' messages
+# One subscriber behind a satellite stalled the messages between other sites
 
-**Found by** a model-run tester of [the fix for busy nodes](busy-node-lost-other-channels-messages.md), which caused it. No release had it.
+**Found by** a model-run tester of the late fixes. It came with the slowing of publishers for a busy node, so 0.4.0 does not have it.
 
-**How it showed.** One channel filled a link of 600 ms and 2 Mbit/s. Another channel's messages between two other sites came 11 s late.
+**How it showed.** With no fault, small messages between two sites on a fast link came 11 to 20 s late, while a third site's link of 600 ms was full.
 
-**Cause.** A peer counted as behind if its link had few unsent bytes. On a long link most are in the air.
+**Cause.** A node holds messages back for a neighbour that is busy, but not for one whose link is full. It told them apart by the link's unsent bytes, and on a long link most are in the air.
 
-**Fix.** All the bytes that the link has yet to deliver count. Those messages now take under 0.1 s.
+**Fix.** It counts the bytes that the link has yet to acknowledge.
 
-**Test.** The case `stress/long-link-stalls-other-sites-messages` fails without the fix.
+**Test.** `TestAStuckLinkHoldsBoundedMemory`, whose stuck link now has its bytes in the air, and the case `stress/long-link-stalls-other-sites-messages`.
+
+**Cost.** None.

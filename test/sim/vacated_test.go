@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,6 +129,35 @@ func TestAMemberThatACutMergeKeptAwayIsNotErasedUnseen(t *testing.T) {
 				if got := b.contents(m, c[0]); got != c[2] {
 					b.t.Errorf("%s has %q for %q, not %q", m.ID, got, c[0], c[2])
 				}
+			}
+		}
+	})
+}
+
+// Only the DEL is expected to fail. See journal/bugs/del-after-a-cut-merge-erased-a-streams-entries.md.
+func TestOpenADelErasesAnEntryThatACutMergeKeptAway(t *testing.T) {
+	ends := []string{"DEL K", "PEXPIRE K 500", "SET K text"}
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		each := func(node string, command func(i int) string) {
+			for i := range ends {
+				b.runs(node, strings.Replace(command(i), " K", fmt.Sprint(" log", i), 1))
+			}
+		}
+		b.Run(5 * time.Second)
+		each("a-1", func(int) string { return "XADD K * n old" })
+		b.inMidMerge(func() { each("b-1", func(int) string { return "XADD K * n far" }) })
+		each("a-1", func(int) string { return "XADD K * n near" })
+		b.cutMergeShort()
+		each("a-2", func(i int) string { return ends[i] })
+		b.Run(3 * time.Second)
+		b.Do("{do: heal}")
+		b.awaitMerge()
+		for i, end := range ends {
+			got := b.contents(b.Machine("a-1"), fmt.Sprint("log", i))
+			if i == 0 && got == "missing" {
+				b.expectFailure(true, "after a DEL the entry is nowhere")
+			} else if !strings.Contains(got, "far") {
+				b.t.Errorf("after %s the key has %q", end, got)
 			}
 		}
 	})

@@ -184,6 +184,9 @@ An entry describes the code as it was when written, with the paths of that time.
 - [An outside check of thin links, overload and the new types](decisions/audit-of-jams.md)
 - [An outside check of users, messages, streams and carrying](decisions/audit-of-users-streams-and-carrying.md)
 - [The last outside check, and second reading, of 0.4.0](decisions/last-outside-check.md)
+- [Checks that could hide a bug](decisions/checks-that-can-fail.md)
+- [A chore leaves a key's siblings as they are](decisions/chores-leave-siblings.md)
+- [A publisher asks the host who listens](decisions/published-messages.md)
 
 ## Bugs
 
@@ -221,15 +224,18 @@ By the name of the file.
 - [A restarted keeper waited for writes that were never saved](bugs/bequest-of-a-dropped-tail.md)
 - [A short break in a merge granted locks that the other side held](bugs/blip-in-a-merge-granted-locks.md)
 - [A log that nobody read took its node out of the mesh](bugs/blocked-log.md)
+- [A blocked `XREAD` ended if its key had another type for a moment](bugs/blocked-reader-ended-by-another-type.md)
 - [A blocked reader outlasted its user](bugs/blocked-reader-outlasted-its-user.md)
 - [A blocked reader with no keeper got no error, and skipped entries](bugs/blocked-reader-skipped-entries.md)
 - [A blocking read behind a large reply crashed its node](bugs/blocking-read-behind-a-large-reply-crashed-its-node.md)
 - [Bulk writes at the host's site sent the host to and fro](bugs/bulk-writes-unseated-the-host.md)
+- [A busy node's subscribers lost confirmed messages](bugs/busy-node-lost-other-channels-messages.md)
 - [A subscriber with many patterns got no replies, and its node never stopped](bugs/busy-subscriber.md)
 - [A cache that joined an island with no keeper served a value that it knew was old](bugs/cache-among-strays-served-old.md)
 - [A cache gave other values than its island until the heal](bugs/cache-differed-from-its-island.md)
 - [A cache's MGET showed half of an MSET](bugs/cache-mixed-two-states.md)
 - [No cache took over from keepers whose disks were full](bugs/cache-never-took-over.md)
+- [On a cache, a pipeline that reads its own hash runs out of time](bugs/cache-refuses-a-pipeline-that-reads-its-hash.md)
 - [A cache served a remembered value past its deadline](bugs/cache-served-past-a-deadline.md)
 - [A restarted cache refused while its last keeper stayed off](bugs/cache-waited-for-its-last-keeper.md)
 - [In a merge, caches turned to the other side's keeper, and then refused every read](bugs/caches-crossed-a-merge.md)
@@ -337,6 +343,7 @@ By the name of the file.
 - [The checker took a keeper that refused one key for a holder of its write](bugs/gated-read-proved-nothing.md)
 - [A small gateway ran out of memory on a parcel that it only passed on](bugs/gateway-held-a-whole-parcel.md)
 - [Go calls that waited for a connection ran past `RetryFor`](bugs/go-calls-outran-retryfor.md)
+- [The Go client left a healthy node, and stayed on one that could not serve it](bugs/go-client-left-or-kept-the-wrong-node.md)
 - [A Go client with short deadlines never wrote again](bugs/go-deadline-renewed-its-floor.md)
 - [One write in doubt kept taking a Go client to a dead address](bugs/go-doubt-starved-calls.md)
 - [The Go client's Follow from "$" skipped entries](bugs/go-follow-from-now-skipped-entries.md)
@@ -409,9 +416,11 @@ By the name of the file.
 - [A listed loser left the history at a later merge](bugs/listed-loser-left-the-history.md)
 - [A member's conflict left the list](bugs/listed-member-left-the-list.md)
 - [An import or a restore never ended behind a thin link](bugs/load-on-a-thin-link.md)
+- [A node forgot loaded scripts, and a transaction could not load one](bugs/loaded-scripts-were-forgotten.md)
 - [A log that was put back to an earlier state passed for whole](bugs/log-put-back-passed-for-whole.md)
 - [An ID ran twice, since one absent node was taken to be harmless](bugs/lone-keeper-and-newcomer.md)
 - [Long conflict histories stopped a keeper's loop](bugs/long-histories.md)
+- [A subscriber behind a long link stalled other sites' messages](bugs/long-link-stalled-other-sites-messages.md)
 - [A long path made a due record count as the other side's](bugs/long-path-hid-a-due-record.md)
 - [A long tail stopped the mesh for good](bugs/long-tail-deadlock.md)
 - [A longer `--timeout` hid resends](bugs/long-timeout-hid-resends.md)
@@ -461,6 +470,7 @@ By the name of the file.
 - [`ATOLL.ONCE` counted twice on the cache that had answered `UNCERTAIN`](bugs/once-twice-in-a-later-epoch.md)
 - [An ID that was repeated just after a heal ran again](bugs/once-twice-just-after-a-heal.md)
 - [ATOLL.ONCE counted twice on a node that had answered UNCERTAIN](bugs/once-twice.md)
+- [One write that could never run got its pipeline refused](bugs/one-bad-write-refused-its-pipeline.md)
 - [One cache refused reads through a merge](bugs/one-cache-refuses-through-a-merge.md)
 - [A new node never heard of absent ones](bugs/one-directory.md)
 - [One pause of the leaders stopped writes for over 5 s](bugs/one-pause-two-waits.md)
@@ -495,6 +505,7 @@ By the name of the file.
 - [A pending entry was shown as deleted in a merge](bugs/pending-entry-was-shown-as-deleted.md)
 - [A node pinned as a cache took a keeper's place](bugs/pinned-cache-took-a-place.md)
 - [A pipeline of writes to small hashes was refused in a merge](bugs/pipeline-of-hsets-was-refused-in-a-merge.md)
+- [A pipeline that read its own writes ran out of time](bugs/pipeline-that-read-its-writes-was-refused.md)
 - [A limited user's pipelined read got NOPERM](bugs/pipelined-read-got-noperm.md)
 - [A polite stop failed writes when the duty crossed a long link](bugs/polite-stop-over-a-long-link.md)
 - [A polite stop took over 5 s, or stayed standby](bugs/polite-stop-overran.md)
@@ -503,6 +514,8 @@ By the name of the file.
 - [A job that was popped in a split was popped again in the merge](bugs/popped-job-returned-in-a-merge.md)
 - [A write that a proxy held for 50 ms lost its app's next](bugs/proxy-brief-hold-lost-a-value.md)
 - [A write that a proxy held replaced its app's next](bugs/proxy-held-write.md)
+- [Publishers stalled a node with many subscribers or patterns](bugs/publishers-stalled-their-subscribers-node.md)
+- [Pipelined transactions lost their messages, and the Go client's could hold none](bugs/publishing-transactions-lost-messages.md)
 - [A quiet keeper with many hashes froze every two minutes](bugs/quiet-keeper-froze-for-a-collection.md)
 - [A slow client of `ATOLL.WATCH` was sent old values (fixed in the node)](bugs/raw-watch-gave-old-values.md)
 - [A slow app's watched values grew old in its socket](bugs/raw-watch-piled-up-in-the-socket.md)
@@ -520,31 +533,17 @@ By the name of the file.
 - [A recovery was noticed too early, too often, or overruled](bugs/recovery-noticed-wrongly.md)
 - [A recovered mesh took absent writes for lost ones](bugs/recovery-wrote-off-absent-writes.md)
 - [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
-- [Publishers stalled a node with many subscribers or patterns](bugs/publishers-stalled-their-subscribers-node.md)
-- [A busy node's subscribers lost confirmed messages](bugs/busy-node-lost-other-channels-messages.md)
-- [A subscriber behind a long link stalled other sites' messages](bugs/long-link-stalled-other-sites-messages.md)
-- [One write that could never run got its pipeline refused](bugs/one-bad-write-refused-its-pipeline.md)
-- [A node forgot loaded scripts, and a transaction could not load one](bugs/loaded-scripts-were-forgotten.md)
-- [A blocked `XREAD` ended if its key had another type for a moment](bugs/blocked-reader-ended-by-another-type.md)
-- [Pipelined transactions lost their messages, and the Go client's could hold none](bugs/publishing-transactions-lost-messages.md)
 - [A refused `WATCH` spoiled a pooled connection's next transaction](bugs/refused-watch-spoiled-a-pooled-connection.md)
-- [A pipeline that read its own writes ran out of time](bugs/pipeline-that-read-its-writes-was-refused.md)
-- [On a cache, a pipeline that reads its own hash runs out of time](bugs/cache-refuses-a-pipeline-that-reads-its-hash.md)
-- [The Go client left a healthy node, and stayed on one that could not serve it](bugs/go-client-left-or-kept-the-wrong-node.md)
-- [A removal took the deadline off a set that was made anew](bugs/removal-took-a-new-sets-deadline.md)
-- [A field that an app renamed over its own became a conflict](bugs/renamed-field-was-its-own-rival.md)
-- [A renewed stream's reader got its entries again (partly open)](bugs/renewed-stream-repeated-its-entries.md)
-- [A restore gave a live group the place of a destroyed one](bugs/restore-gave-a-group-a-destroyed-ones-place.md)
-- [A restore listed a dismissed counter again (partly open)](bugs/restore-listed-a-grown-counter-again.md)
-- [A restored conflict lost its node's name](bugs/restored-conflict-lost-its-node.md)
-- [A restored user regained a right that a merge had denied](bugs/restored-user-regained-a-revoked-right.md)
 - [A remembered password beat the environment's](bugs/remembered-password-beat-the-environment.md)
+- [A removal took the deadline off a set that was made anew](bugs/removal-took-a-new-sets-deadline.md)
 - [A removed member came back in a merge](bugs/removed-member-returned-in-a-merge.md)
 - [A `RENAME` lost a saved member of a set](bugs/rename-after-doubt.md)
 - [A RENAME in a merge listed a false conflict](bugs/rename-in-a-merge-listed-a-false-conflict.md)
+- [A field that an app renamed over its own became a conflict](bugs/renamed-field-was-its-own-rival.md)
 - [A renewal after an uncertain script undid another app's `DEL`](bugs/renewal-after-a-script-undid-a-delete.md)
 - [A renewed counter lost to the count that followed its expiry](bugs/renewed-counter-lost-to-a-new-count.md)
 - [A renewed hash came back without a field](bugs/renewed-hash-came-back-without-a-field.md)
+- [A renewed stream's reader got its entries again (partly open)](bugs/renewed-stream-repeated-its-entries.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
 - [A repeated take blocked the take behind it](bugs/repeated-take-blocked-its-pipeline.md)
 - [A sound UTF-16 file was called cut short](bugs/replacement-character-in-an-import.md)
@@ -573,13 +572,17 @@ By the name of the file.
 - [No backup could be restored once every keeper's disk was gone](bugs/restore-after-all-keepers-lost.md)
 - [A restore counted a stock that it left alone as written](bugs/restore-counted-a-stock-as-written.md)
 - [A restore dropped conflicts](bugs/restore-dropped-conflicts.md)
+- [A restore gave a live group the place of a destroyed one](bugs/restore-gave-a-group-a-destroyed-ones-place.md)
+- [A restore listed a dismissed counter again (partly open)](bugs/restore-listed-a-grown-counter-again.md)
 - [A plain restore made a group with no round skip entries](bugs/restore-made-an-old-group-skip.md)
 - [A restore gave every node one node's password](bugs/restore-pinned-a-password.md)
 - [A restore lists a dismissed counter again (partly open)](bugs/restore-revived-a-dismissed-counter.md)
 - [A restored collection kept a later deadline, and vanished](bugs/restored-collection-kept-a-later-deadline.md)
+- [A restored conflict lost its node's name](bugs/restored-conflict-lost-its-node.md)
 - [A restored delivery was swept away before its group came](bugs/restored-delivery-was-swept-before-its-group.md)
 - [Restored entries lost to an earlier trim](bugs/restored-entries-lost-to-an-earlier-trim.md)
 - [A restored stock counted twice](bugs/restored-stocks-counted-twice.md)
+- [A restored user regained a right that a merge had denied](bugs/restored-user-regained-a-revoked-right.md)
 - [Retiring a keeper stranded its shares](bugs/retired-keeper-stranded-its-shares.md)
 - [Retiring nodes by the manual lost writes](bugs/retiring-loses-writes.md)
 - [A retried renewal undid another app's DEL](bugs/retried-renewal-undid-a-logout.md)
@@ -673,6 +676,7 @@ By the name of the file.
 - [With TLS, one connection too many ended the node](bugs/tls-crash-at-the-connection-limit.md)
 - [A token protected only its last 64 doubts](bugs/token-forgot-its-older-doubts.md)
 - [A token from before a recovery was told to try again for ever](bugs/token-from-before-a-recovery.md)
+- [A token let guesses of a given secret be tested](bugs/token-tests-a-given-secret.md)
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
 - [Five misleading tools that a new operator still found](bugs/tools-that-still-misled.md)
 - [One transaction deposed host after host](bugs/transaction-deposed-the-host.md)
@@ -696,6 +700,7 @@ By the name of the file.
 - [Users that had not changed waited for those that had](bugs/unchanged-users-waited.md)
 - [A mesh that started unmerged served only plain `SET`s](bugs/unmerged-start-refused-conditions.md)
 - [Starting a mesh whose sites had not merged stopped all writes](bugs/unmerged-start-stopped-all-writes.md)
+- [A node that had not met its mesh guessed at tokens](bugs/unmet-node-guessed-at-tokens.md)
 - [A file with a broken inode stopped every start](bugs/unopenable-file.md)
 - [Unread replies of collections took a host to 3.4 GB](bugs/unread-collections-exhausted-memory.md)
 - [A busy ioredis app counted twice after its node was killed](bugs/unread-reply-at-a-kill.md)
@@ -708,8 +713,6 @@ By the name of the file.
 - [A guarded DEL removed merged members that nobody had seen](bugs/watch-missed-merged-members.md)
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
 - [`init` accepted a well-known phrase as the secret](bugs/well-known-secret.md)
-- [A token let guesses of a given secret be tested](bugs/token-tests-a-given-secret.md)
-- [A node that had not met its mesh guessed at tokens](bugs/unmet-node-guessed-at-tokens.md)
 - [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
 - [A woken node served `default` after it was turned off](bugs/woken-node-served-default.md)
 - [A watch went back, and an ID ran twice, in a merge behind a thin link](bugs/word-of-a-write-took-a-watch-back.md)

@@ -134,7 +134,7 @@ func TestAMemberThatACutMergeKeptAwayIsNotErasedUnseen(t *testing.T) {
 	})
 }
 
-// Only the DEL is expected to fail. See journal/bugs/del-after-a-cut-merge-erased-a-streams-entries.md.
+// Only the DEL is expected to fail. See journal/bugs/del-after-a-cut-merge-erases-unseen-entries.md.
 func TestOpenADelErasesAnEntryThatACutMergeKeptAway(t *testing.T) {
 	ends := []string{"DEL K", "PEXPIRE K 500", "SET K text"}
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {

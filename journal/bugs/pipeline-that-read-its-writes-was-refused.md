@@ -10,6 +10,8 @@
 
 **Tests.** `TestReadsBetweenTheWritesOfAKeyShareTheirRoundTrip`, `TestReadsOfUnknownSizeRideOnceTheyHaveProvedSmall` and `TestAReadWhoseRideFailsIsRefusedAsARead`.
 
+**A loss that this caused.** At first a far node counted the coming round trip as time spent, so reads rode at once. The write behind one then left before its app's close was seen, and replaced that app's next value on another node, 5 times of 5 (`sessions/closed-pipeline-replaces-other-nodes`). Only time that has passed now counts (`TestAWriteBehindAReadIsNotSentBeforeItsPipelineHasWaited`). An app that closes later than that has the risk of any write that is on its way.
+
 **Cost.** Those reads take the host's time and a log entry each. About 250 share a round trip.
 
 **Left.** Reads of over 128 KiB still wait their turn (`TestOpenLargeReadsBetweenWritesRunOutOfTime`). One may not fit a transaction's reply, and could not be run again once the next write has gone.

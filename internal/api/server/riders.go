@@ -23,11 +23,8 @@ func (c *conn) ride() bool {
 		return false
 	}
 	k := &c.queue[c.scouted]
-	spent := c.now - k.arrived
-	if trip := c.server.cfg.WriteTrip; trip != nil {
-		spent += trip()
-	}
-	if c.permit(k); !k.is(read) || k.fetch != nil || !c.authed || spent < c.server.hold/8 || c.now >= k.arrived+c.server.hold || c.awaitsUsers(k) {
+	// Only time that has passed counts. The write behind the read is safer here, where a close of its connection is still seen.
+	if c.permit(k); !k.is(read) || k.fetch != nil || !c.authed || c.now-k.arrived < c.server.hold/8 || c.now >= k.arrived+c.server.hold || c.awaitsUsers(k) {
 		return false
 	}
 	if c.queuedBytes > c.share(maxQueuedBytes) || c.server.writeBytes.Load() > maxWriteBytes/2 { // each counts as a large value

@@ -11,15 +11,32 @@ import (
 	"atoll/internal/island/order"
 )
 
-func startFarAway(t *testing.T) *fake {
+// startFarAway lets reads ride after an eighth of the timeout. It wakes the connections, as the host's answers would.
+func startFarAway(t *testing.T, timeout time.Duration) *fake {
+	f := start(t, Config{Timeout: timeout})
+	f.upgraded.Store(true)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(pulseEvery) {
+			f.server.each(func(c *conn) { c.sock.wake() })
+		}
+	}()
+	return f
+}
+
+// Its app may yet close the connection, and save its next value on another node.
+func TestAWriteBehindAReadIsNotSentBeforeItsPipelineHasWaited(t *testing.T) {
 	f := start(t, Config{Timeout: time.Minute, WriteTrip: func() time.Duration { return 10 * time.Second }})
 	f.upgraded.Store(true)
-	return f
+	f.stall()
+	f.dial().send("SET busy 1", "MGET busy k", "SET k old")
+	time.Sleep(200 * time.Millisecond)
+	f.awaitOps(1)
+	f.resume()
 }
 
 func TestReadsBetweenTheWritesOfAKeyShareTheirRoundTrip(t *testing.T) {
 	for _, isCache := range []bool{false, true} {
-		f := startFarAway(t)
+		f := startFarAway(t, 6*time.Second)
 		f.cache.Store(isCache)
 		f.keep(time.Millisecond)
 		c := f.dial()
@@ -46,7 +63,7 @@ func TestReadsBetweenTheWritesOfAKeyShareTheirRoundTrip(t *testing.T) {
 
 func TestAReadWhoseRideFailsIsRefusedAsARead(t *testing.T) {
 	for fate, want := range map[order.Fate]string{order.Refused: "-TRYAGAIN...", order.Uncertain: "-UNCERTAIN..."} {
-		f := startFarAway(t)
+		f := startFarAway(t, 6*time.Second)
 		c := f.dial()
 		for _, r := range f.requestsOf(c, 3, "SET k 1", "GET k", "SET k 2") {
 			r.Done(order.Outcome{Fate: fate, Reason: order.NoHost})
@@ -95,10 +112,12 @@ func TestOpenLargeReadsBetweenWritesRunOutOfTime(t *testing.T) {
 }
 
 func TestNoReadIsRiskedInAPipelineThatHasTheTime(t *testing.T) {
-	f := startFarAway(t)
+	const timeout = 24 * time.Second
+	f := startFarAway(t, timeout)
 	c := f.dial()
 	f.stall()
 	c.send(slices.Concat(slices.Repeat([]string{"SET k 1", "MGET k a b c d e f g"}, 4), []string{"SET k 1"}, slices.Repeat([]string{"SET other 1"}, 3000))...)
+	time.Sleep(timeout / 8)
 	for range 4 {
 		f.awaitOps(1)
 		time.Sleep(20 * time.Millisecond)

@@ -33,8 +33,10 @@ def test() -> tuple[bool, str]:
         mesh.fault("heal")
         sleep(healed + 40 - now())
         app = mesh.client("a-1")
-        if not isinstance(app("GET", "ticket"), Refusal):
+        if mesh.info("a-0")["atoll_fingerprint"] == mesh.info("b-0")["atoll_fingerprint"]:
             raise SetupError("the merge is over")
+        if not isinstance(read := app("GET", "ticket"), Refusal) and read != "100":
+            return True, f"40 s after the heal, GET gave {read}"
         ticket, repeat = app.insist("INCR", "ticket"), app(*once)
         admitted = mesh.client("b-0").insist("GET", "admitted")
         return ticket != 101 or admitted != "1", f"40 s after the heal, INCR after 100 gave {ticket}; b's ID, repeated, got {str(repeat)[:40]}, and has counted {admitted}"

@@ -8,6 +8,9 @@ import (
 )
 
 func TestAFolderThatIsTooLargeIsRefusedAndLeftWhole(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow, and runs in one goroutine")
+	}
 	h := newHistory(3, 4000)
 	for name, fill := range map[string]func(*rig){
 		"logs":       func(g *rig) { g.addAll(h[:2000]); g.addAll(h[2000:]) },

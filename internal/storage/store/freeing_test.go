@@ -223,6 +223,9 @@ func (n *twin) setAndDelete(first, count int, now int64, keep func(i int) bool) 
 }
 
 func TestKeysThatComeAndGoLeaveMemoryFlatAndScansRight(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow, and runs in one goroutine")
+	}
 	const lot, keptEvery = 8000, 100
 	n, kept := newTwin(1), func(i int) bool { return i%keptEvery == 0 }
 	for round := range 12 {

@@ -13,6 +13,9 @@ import (
 )
 
 func TestEachSnapshotStaysAsItWas(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow, and runs in one goroutine")
+	}
 	const keys = 12
 	key := func(k int) []byte { return fmt.Append(nil, "key", k) }
 	for seed := range uint64(10) {

@@ -12,7 +12,7 @@ import (
 // A stay also ends when a split from a keeper becomes real.
 
 // cutStays numbers each node's stays. A keeper's lasts as long as its disk, unless it was serving
-// through another as a real split began, or had read only so since: it was then no better than a cache.
+// through another as a real split began, or had read only so since: it then owes only what it held itself (detours.go).
 func (t *timeline) cutStays() {
 	borrows := make([]bool, len(t.last().places))
 	for e := 1; e < len(t.eras); e++ {
@@ -26,7 +26,7 @@ func (t *timeline) cutStays() {
 			if p.life != before.places[n].life || !p.keeps && changesKeepers(before, now, n) {
 				p.stay, p.newKeepers = p.stay+1, now.from
 			} else if (!p.keeps || borrows[n] || during(t.detours, n, p.since)) && t.losesKeepers(n, e) {
-				p.stay, borrows[n] = p.stay+1, false
+				p.stay, p.sameCopy, borrows[n] = p.stay+1, p.keeps && before.places[n].keeps, false
 			}
 		}
 	}

@@ -59,7 +59,7 @@ var cacheCases = []storyCase{
 		s.end(Preload, 5)
 	}},
 	{"what a keeper read through another is due until a split is real", Fresh, func(s *story, wrong bool) {
-		s.detour(set(20, a, 2), get(30.5, c, 2))
+		s.detour(set(20, a, 2), peek(30.5, c, 0))
 		s.each(get(pick(wrong, 33, 31.5), c, Preload))
 		s.end(2, 0)
 	}},
@@ -71,7 +71,7 @@ var cacheCases = []storyCase{
 		s.end(2, 0)
 	}},
 	{"what it read from its own copy stays due", Fresh, func(s *story, wrong bool) {
-		s.detour(set(20, a, 2), get(30.5, c, 2))
+		s.detour(set(20, a, 2), peek(30.5, c, 0))
 		s.Detours[c][0].To = at(pick(wrong, 31, 30.4))
 		s.each(get(40, c, Preload))
 		s.end(2, 0)

@@ -12,6 +12,10 @@ type cohort struct {
 	node int // any one of them
 	stay int32
 	fate int32
+	// A keeper's copy may outlast its stay. The parent had this one's copy, and the heir has it next. Either may be none.
+	parent, heir int32
+	// ownUntil is when the parent last served from that copy, as far as the record shows.
+	ownUntil time.Duration
 }
 
 // member is a cohort in one era of its stay.
@@ -49,6 +53,8 @@ func (t *timeline) groupCohorts(big bool) {
 		for first, end := 0, 0; first < len(t.eras); first = end {
 			stay := t.eras[first].places[n].stay
 			name = binary.AppendVarint(binary.AppendVarint(name[:0], int64(fate)), int64(first))
+			parent, ownUntil := t.parentOf(n, first)
+			name = binary.AppendVarint(binary.AppendVarint(name, int64(parent)), int64(ownUntil))
 			for ; end < len(t.eras) && t.eras[end].places[n].stay == stay; end++ {
 				read, ownRead := t.eras[end].sureReads(n, grain)
 				name = binary.AppendVarint(binary.AppendVarint(name, int64(read)), int64(ownRead))
@@ -57,7 +63,10 @@ func (t *timeline) groupCohorts(big bool) {
 			if !ok {
 				id = int32(len(t.cohorts))
 				known[string(name)] = id
-				t.cohorts = append(t.cohorts, cohort{n, stay, fate})
+				t.cohorts = append(t.cohorts, cohort{n, stay, fate, parent, none, ownUntil})
+				if parent != none {
+					t.cohorts[parent].heir = id
+				}
 				t.lastNewCohort = max(t.lastNewCohort, first)
 			}
 			for e := first; e < end; e++ {

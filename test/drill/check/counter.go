@@ -152,7 +152,7 @@ func (c *counter) checkNodes() {
 	slices.SortFunc(c.ended, by(func(s *step) time.Duration { return s.End }))
 	highest, next := int32(none), 0
 	sameRun := func(a, b *step) bool {
-		return a.Node == b.Node && !slices.ContainsFunc(c.starts[a.Node], func(at time.Duration) bool { return a.Start <= at && at <= b.End })
+		return a.Node == b.Node && !c.restarted(a.Node, a.Start, b.End)
 	}
 	for _, i := range c.saved {
 		s := &c.steps[i]

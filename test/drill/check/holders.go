@@ -67,7 +67,7 @@ func (j *judge) namedHolders(holders []holder, w *write) []holder {
 	if !w.saved {
 		return holders
 	}
-	s := &j.steps[w.step]
+	s, first := &j.steps[w.step], len(holders)
 	if j.usedOwnCopy(s.Op) {
 		holders = append(holders, holder{w.holder, always, true})
 	}
@@ -81,7 +81,7 @@ func (j *judge) namedHolders(holders []holder, w *write) []holder {
 	for i := w.shown; i != none; i = j.showings[i].next {
 		holders = append(holders, j.holderFrom(w, j.showings[i].cohort, j.showings[i].at))
 	}
-	return holders
+	return j.withHeirs(holders, first)
 }
 
 // savedBy returns who saved a write, or nil. One that was under way in a fault

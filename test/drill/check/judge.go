@@ -25,6 +25,7 @@ type judge struct {
 	// By cohort: whether it served a read of the key, and from when it has owed the write in hand.
 	reads   []bool
 	owed    []time.Duration
+	proved  []bool   // a read from its own copy shows that it holds the write in hand
 	holders []holder // of the write in hand
 	named   bool     // they include those that the record names
 
@@ -64,6 +65,7 @@ func newJudge(a *audit, found *findings) *judge {
 	j := &judge{audit: a, found: found, reacher: a.newReacher()}
 	j.debts = a.newDebts(j.hostFate)
 	j.reads, j.owed = make([]bool, len(a.cohorts)), make([]time.Duration, len(a.cohorts))
+	j.proved = make([]bool, len(a.cohorts))
 	j.ladders.slots = make([]ladder, ladderKinds*max(len(a.cohorts), len(a.stretches)))
 	j.register.judge, j.counter.judge, j.counter.twins = j, j, map[int32]int32{}
 	return j

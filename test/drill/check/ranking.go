@@ -18,6 +18,7 @@ const (
 	sameHost
 	matched
 	inSession
+	shownByNode
 	sentEarlier
 	atTheEnd
 	overdue
@@ -34,6 +35,7 @@ var reasons = [...]struct {
 	sameHost:    {OneOrder, "the settled island had already ordered it"},
 	matched:     {OneOrder, "it is what the write found"},
 	inSession:   {SessionForward, "the session had already seen it"},
+	shownByNode: {SessionForward, "its node had already shown it"},
 	sentEarlier: {SessionForward, "the session had sent it earlier"},
 	atTheEnd:    {NoLoss, "it must last"},
 	overdue:     {Fresh, "it was due at that node"},

@@ -21,6 +21,7 @@ type register struct {
 	open    []int32         // the writes with no end
 	lastEnd []time.Duration // by write: the latest end up to it, open ones aside
 	floors  []floor
+	loans   []loan // by node, and then by time
 	choices []int32
 }
 
@@ -47,6 +48,7 @@ type past struct {
 func (r *register) check() {
 	r.nameWrites()
 	r.noteFirstReads()
+	r.noteLoans()
 	r.spreadWrites()
 	r.graph.reset(len(r.writes), len(r.steps))
 	var seen past
@@ -170,6 +172,9 @@ func (r *register) findFloors(s *step, seen *past) {
 	if answered(s.Op) && (seen.write != 0 || seen.replaced != none) {
 		r.found.constrain(SessionForward)
 		r.floors = append(r.floors, floor{seen.write, seen.write, inSession, seen.step})
+	}
+	if l, ok := r.lastLoan(s); ok {
+		r.floors = append(r.floors, floor{l.write, l.write, shownByNode, none})
 	}
 	if s.Kind == Get {
 		if r.addFloor(r.topRung(dueAtCohort, s.cohort, s.Start), overdue) {

@@ -6,7 +6,7 @@ import "time"
 // start after due must reflect it, and from held it is on the cohort's disks.
 func (j *judge) spread(w *write, due, held []time.Duration) {
 	for c := range due {
-		due[c], held[c], j.owed[c] = never, never, never
+		due[c], held[c], j.owed[c], j.proved[c] = never, never, never, false
 	}
 	if w.heldFrom == never {
 		return
@@ -19,7 +19,7 @@ func (j *judge) spread(w *write, due, held []time.Duration) {
 		for i := range era.members {
 			reader := &era.members[i]
 			c := reader.cohort
-			if held[c] != never {
+			if held[c] != never || reader.sameCopy && j.inherit(c, due, held) {
 				continue
 			}
 			if reader.island != none {
@@ -55,7 +55,7 @@ func (j *judge) spreadTo(w *write, e int, reader *member, due, held []time.Durat
 	// like it. Only a read that it served shows that it has the write for good.
 	if from < era.to && reader.sureRead >= from {
 		if due[c] = min(due[c], j.owed[c]-1); reader.sureOwnRead >= from {
-			held[c] = era.to
+			held[c], j.proved[c] = era.to, true
 		}
 	}
 	if w.heldFrom+mergeLimit < era.to {

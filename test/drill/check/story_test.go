@@ -85,7 +85,7 @@ func pick[T any](wrong bool, right, bad T) T {
 
 func TestEachCheckCanFail(t *testing.T) {
 	var tried []Promise
-	for _, c := range slices.Concat(cases, cacheCases, tokenCases, splitCases, lossCases) {
+	for _, c := range slices.Concat(cases, cacheCases, detourCases, tokenCases, splitCases, lossCases) {
 		tried = append(tried, c.promise)
 		t.Run(c.name, func(t *testing.T) {
 			right, wrong := newStory(), newStory()

@@ -65,6 +65,7 @@ type place struct {
 	started    bool          // its process starts as this era begins
 	life       int32         // how many disks it has lost
 	stay       int32         // how many times it has lost all that it held: see cutStays
+	sameCopy   bool          // its stay begins in this era, but it has the copy that it had in the last
 	newKeepers time.Duration // when a keeper last joined or left it, as a cache
 	cohort     int32
 	member     int32 // in era.members, for the node that stands for its cohort
@@ -240,6 +241,10 @@ func endsIn(spans [][]Span, op *Op) bool { return during(spans, int(op.Node), op
 
 func during(spans [][]Span, node int, at time.Duration) bool {
 	return node < len(spans) && slices.ContainsFunc(spans[node], func(s Span) bool { return s.From <= at && at <= s.To })
+}
+
+func (t *timeline) restarted(node uint16, from, to time.Duration) bool {
+	return slices.ContainsFunc(t.starts[node], func(at time.Duration) bool { return from <= at && at <= to })
 }
 
 func answered(op *Op) bool { return op.Outcome == OK || op.Outcome == Skipped }

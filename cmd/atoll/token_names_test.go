@@ -30,6 +30,9 @@ func TestATokenOwesNothingToAGivenSecret(t *testing.T) {
 		text := user{t, n.Options().Addr}.ask("ATOLL.SESSION IFLOST")
 		token, name, err := session.Parse([]byte(text))
 		meshtest.Must(t, err)
+		if name == 0 {
+			t.Errorf("%s names no mesh", text)
+		}
 		if checked, _ := token.Checked([]string{implied.ID()}, 0, 0); name != implied.Token() && checked.Seal != 0 {
 			t.Errorf("the secret gives the seal of %s", text)
 		}

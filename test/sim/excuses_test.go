@@ -177,17 +177,23 @@ func TestAHostsDeathExcusesNothingThatAShortBreakOrAFreezeHeldUp(t *testing.T) {
 		"short freeze": func(b bench) { b.pauseEach(500*time.Millisecond, "b-1") },
 		"long freeze":  func(b bench) { b.pauseEach(3*time.Second, "b-1") },
 	} {
-		t.Run(name, func(t *testing.T) {
-			b := withFullRadio(t)
-			b.send("a-0", setOp("k", "new")) // its OK would wait for the radio
-			fault(b)
-			b.Run(20 * time.Millisecond)
-			s := b.saveInA("later")
-			b.Run(50 * time.Millisecond)
-			b.Kill(b.Machine("a-0"), true)
-			b.Do("{do: heal}")
-			b.excusedAfter(5500*time.Millisecond, s, false, false)
-		})
+		for _, awaited := range []bool{true, false} { // the first write's OK, which waits for the radio
+			t.Run(fmt.Sprint(name, " ", awaited), func(t *testing.T) {
+				b := withFullRadio(t)
+				if awaited {
+					b.saveInA("k")
+				} else {
+					b.send("a-0", setOp("k", "new"))
+				}
+				fault(b)
+				b.Run(20 * time.Millisecond)
+				s := b.saveInA("later")
+				b.Run(50 * time.Millisecond)
+				b.Kill(b.Machine("a-0"), true)
+				b.Do("{do: heal}")
+				b.excusedAfter(5500*time.Millisecond, s, false, false)
+			})
+		}
 	}
 }
 

@@ -22,10 +22,12 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
         need(40, "far-4 is no cache", lambda: m.info("far-4")["atoll_role"] == "cache")
         hq, far = m.conn("hq-0"), m.conn("far-1" if control else "far-4")
         hq("SET", "beds", "old")
+        near = m.conn("hq-0")
+        near("GET", "beds")  # A connection's first read waits, which would date the new value too late.
         time.sleep(1)
         m.fault(do="link", name="radio", up=False)
         hq.send(("SET", "beds", "new"))  # Its OK waits for the far site, and the break would become a split meanwhile.
-        near, end = m.conn("hq-0"), time.monotonic() + 0.4
+        end = time.monotonic() + 0.4
         while near("GET", "beds") != "new":
             if time.monotonic() > end:
                 raise SetupError("the write was not saved in time")

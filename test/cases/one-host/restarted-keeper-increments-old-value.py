@@ -19,6 +19,7 @@ def test() -> tuple[bool, str]:
         sleep(4)
         mesh.bulk("b-0", 14000)
         mesh.client("b-0").insist("INCRBY", "ticket", "100")
+        mesh.client("b-0").insist("INCRBY", "probe", "100")
         mesh.client("b-0").insist(*once)
         sleep(2)
         mesh.fault("heal")
@@ -35,7 +36,8 @@ def test() -> tuple[bool, str]:
         app = mesh.client("a-1")
         if mesh.info("a-0")["atoll_fingerprint"] == mesh.info("b-0")["atoll_fingerprint"]:
             raise SetupError("the merge is over")
-        if not isinstance(read := app("GET", "ticket"), Refusal) and read != "100":
+        # A read fetches its key ahead of the merge, so one of the ticket would do the increment's work for it.
+        if not isinstance(read := app("GET", "probe"), Refusal) and read != "100":
             return True, f"40 s after the heal, GET gave {read}"
         ticket, repeat = app.insist("INCR", "ticket"), app(*once)
         admitted = mesh.client("b-0").insist("GET", "admitted")

@@ -185,6 +185,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [An outside check of users, messages, streams and carrying](decisions/audit-of-users-streams-and-carrying.md)
 - [The last outside check, and second reading, of 0.4.0](decisions/last-outside-check.md)
 - [Checks that could hide a bug](decisions/checks-that-can-fail.md)
+- [A second reading of the judges and the manual, for 0.5.0](decisions/second-reading-of-0.5.md)
 - [A chore leaves a key's siblings as they are](decisions/chores-leave-siblings.md)
 - [A publisher asks the host who listens](decisions/published-messages.md)
 

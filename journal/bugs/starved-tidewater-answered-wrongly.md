@@ -15,7 +15,7 @@ Nine nodes on an idle machine show the first: a thin link and then a cut gave 36
 
 **A wrong guess.** I first thought that the emulator's own stalls had made real splits that the checker knew nothing of. Four drills of 32 nodes stopped single nodes, groups, the emulator, or all of them, at random for up to 3 s. Writes waited, and no answer was wrong.
 
-**Fix.** `ATOLL.STATUS` counts the starts and ends of such detours, and the drill places each between the question before it and the answer after it. That replaces an excuse of 30 s for every restarted keeper. A keeper that is on a detour as a split begins is judged as a cache.
+**Fix.** `ATOLL.STATUS` counts the starts and ends of such detours, and the drill places each between the question before it and the answer after it. That replaces an excuse of 30 s for every restarted keeper. A keeper that is on a detour as a split begins was then judged as a cache. That forgot too much, and [has been mended](../decisions/second-reading-of-0.5.md).
 
 A real fault here would be a node that goes back on what it showed through another. So the checker now holds every answer about a counter to the highest total that its node has shown, on any connection. Before, it held only increments to that, and only after a detour.
 

@@ -94,3 +94,12 @@ func TestAnOverfullStoreRefusesDeliveriesAndTakesTheirEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenAnIncrementIsRefusedInTheLastOfADisk(t *testing.T) {
+	host := newIsland(t, 1)
+	host.do(set("n", "1"))
+	host.NoRoom, host.Shortage = "full", OnlyDeletes
+	if got := host.do(record.Op{Kind: record.Incr, Key: []byte("n"), Delta: 1})[0].Status; got != record.NoRoom {
+		t.Errorf("it has status %d: if it was applied, %s", got, ifMended)
+	}
+}

@@ -72,6 +72,26 @@ func TestOpenAReaderGetsARenewedStreamsEntriesAgainAfterAThirdStream(t *testing.
 	}
 }
 
+// Its ID is then also that of a reader that has had the old entry, and must not get it again.
+func TestOpenAReaderThatWasBehindMissesWhatARenewalBringsBack(t *testing.T) {
+	sites, reader := newLogSites(2), follower{got: map[string]int{}}
+	a, b := sites[0], sites[1]
+	a.write("XADD k * n read")
+	reader.read(a, 0)
+	a.write("XADD k * n unread")
+	b.merge(a.site)
+	b.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 999})
+	a.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
+	a.write("XADD k * n new")
+	reader.read(a, 0)
+	a.merge(b.site)
+	a.tidy()
+	reader.read(a, 0)
+	if len(a.entries()) != 3 || !maps.Equal(reader.got, map[string]int{"read": 1, "new": 1}) {
+		t.Errorf("of %v the reader got %v: if that is each once, %s", a.entries(), reader.got, ifMended)
+	}
+}
+
 // Site a joins two streams under the head of one, which then turns out to have expired. It must join the rest under another.
 func TestAStreamIsJoinedAgainOnceItsJoinHasExpired(t *testing.T) {
 	if missed, _ := readersOf("b XADD kept; a XADD gone; a expires; c meets a; c XADD new"); missed > 0 {

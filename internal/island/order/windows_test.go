@@ -58,6 +58,14 @@ func TestOnlyARenewalThatNoEndHasSeenKeepsACounter(t *testing.T) {
 	}
 }
 
+func TestOpenARenewedCounterLacksIncrementsThatExpiredBeforeANewCount(t *testing.T) {
+	x, problem := tell(strings.Split("a put string; a EXPIRE 9; b meets a; b PERSIST; a add string; a waits 9; a add string; a meets b; a reads", ";"))
+	a := x.sites["a"]
+	if shown, _ := a.shown(); problem != "" || shown != 1+4 || a.listed != 0 {
+		t.Errorf("it shows %d and lists %d; %s: if either has the 2, %s", shown, a.listed, problem, ifMended)
+	}
+}
+
 // An increment that counted twice would clear its bit, and so be lost.
 func TestEveryIncrementOfALimiterIsAccountedFor(t *testing.T) {
 	t.Parallel()

@@ -16,7 +16,8 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A site that lost a thin link could not read its own collections](bugs/cut-site-refused-its-collections.md)
 - [A damaged keeper went back beside a stale one](bugs/damaged-keeper-went-back.md)
 - [After a cut merge, a `DEL` erased members that its island had never had](bugs/del-after-a-cut-merge-erased-unseen-members.md)
-- [After a cut merge, a `DEL` erases a stream's entries that its island has never had](bugs/del-after-a-cut-merge-erases-unseen-entries.md)
+- [After a cut merge, a `DEL` erased a stream's entries that its island had never had](bugs/del-after-a-cut-merge-erases-unseen-entries.md)
+- [A write erased a member whose head had come ahead of its history](bugs/head-ahead-of-its-history-lost-a-member.md)
 - [An emptied collection existed until the heal](bugs/emptied-collection-existed-in-a-split.md)
 - [A node below its floor could not read what it had just set](bugs/floor-refused-keys-set-since.md)
 - [With its disks full and a node away, an island refused every read](bugs/full-disks-and-an-absent-node-refused-reads.md)

@@ -134,13 +134,16 @@ func TestAMemberThatACutMergeKeptAwayIsNotErasedUnseen(t *testing.T) {
 	})
 }
 
-// Only the DEL is expected to fail. See journal/bugs/del-after-a-cut-merge-erases-unseen-entries.md.
-func TestOpenADelErasesAnEntryThatACutMergeKeptAway(t *testing.T) {
-	ends := []string{"DEL K", "PEXPIRE K 500", "SET K text"}
+// Site b's host joins the stream's runs after the cut, and so writes a head that stands on a's last write.
+func TestAnEntryThatACutMergeKeptAwayIsNotErasedUnseen(t *testing.T) {
+	ends := []string{"DEL K", "EXPIRE K 0", "PEXPIRE K 500", "SET K text", "XTRIM K MAXLEN 0", "SET K text; DEL K", "DEL K; XADD K * n new",
+		"DEL K; XADD K * n new; DEL K", "SET K text; DEL K; XADD K * n new; DEL K", "XADD other * n new; RENAME other K; DEL K", "SET other text; RENAME other K"}
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
-		each := func(node string, command func(i int) string) {
+		each := func(node string, commands func(i int) string) {
 			for i := range ends {
-				b.runs(node, strings.Replace(command(i), " K", fmt.Sprint(" log", i), 1))
+				for command := range strings.SplitSeq(commands(i), "; ") {
+					b.runs(node, strings.Replace(command, " K", fmt.Sprint(" log", i), 1))
+				}
 			}
 		}
 		b.Run(5 * time.Second)
@@ -154,9 +157,7 @@ func TestOpenADelErasesAnEntryThatACutMergeKeptAway(t *testing.T) {
 		b.awaitMerge()
 		for i, end := range ends {
 			got := b.contents(b.Machine("a-1"), fmt.Sprint("log", i))
-			if i == 0 && got == "missing" {
-				b.expectFailure(true, "after a DEL the entry is nowhere")
-			} else if !strings.Contains(got, "far") {
+			if shown, _, _ := strings.Cut(got, "|"); !strings.Contains(got, "far") || strings.Contains(shown, "old") || strings.Contains(shown, "near") {
 				b.t.Errorf("after %s the key has %q", end, got)
 			}
 		}

@@ -8,13 +8,15 @@ import (
 // An extent is the value of a head's base. Those of two heads join.
 //
 //	extent = headMark, event and marks, live, deleted, expired, endedAt, deletedAt,
-//	         and at feature level 2: adds if it is marked, optionally tends, and then if it revives: predating, lapsed, optionally apart
+//	         and at feature level 2: adds if it is marked, optionally tends, chores if that is not empty,
+//	         and then if it revives: predating, lapsed, optionally apart
 type extent struct {
 	event                  Event
 	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
 	endedAt                int64             // the last deadline at which the key has ended
 	deletedAt              int64             // a hash's earlier bases, or a set's earlier rows, have lost to a delete: a string's, or one that followed an uncertain write
 	tends                  frontier.Frontier // the write that a chore has added its rows to; see tended.go
+	chores                 frontier.Frontier // the records of those rows
 	adds                   frontier.Frontier // the last writes that may have added members, unless its own write did; see hollow.go
 	upgraded               bool              // it was written at feature level 2
 	vacated                bool              // see vacated.go
@@ -61,6 +63,9 @@ func (e *extent) encode() []byte {
 	if len(e.tends) > 0 || e.revives {
 		b = e.tends.Append(b)
 	}
+	if len(e.tends) > 0 {
+		b = e.chores.Append(b)
+	}
 	if e.revives {
 		if b = e.lapsed.Append(e.predating.Append(b)); len(e.apart) > 0 {
 			b = e.apart.Append(b)
@@ -84,6 +89,9 @@ func (a *base) extent() extent {
 	}
 	if r.Len() > 0 {
 		e.tends = frontier.Read(r)
+	}
+	if len(e.tends) > 0 {
+		e.chores = frontier.Read(r)
 	}
 	if r.Len() > 0 {
 		e.revives, e.predating, e.lapsed = true, frontier.Read(r), frontier.Read(r)

@@ -45,7 +45,7 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 		other := &groups[i]
 		own, deadline := other.extent(), other.deadline()
 		if first.base.takeDelete(&e, &other.base, &own); own.outlives(e.deleted) {
-			ofChores = ofChores.Union(own.live)
+			ofChores = ofChores.Union(own.chores) // the delete has named the rest, or spared it
 			continue
 		} else if e.hasEndedUnder(&own) {
 			e.expired = e.expired.Union(own.live)
@@ -178,8 +178,12 @@ func (h *Head) Within(f frontier.Frontier) bool { return f.Covers(h.seen) }
 
 // extended is e with the records of a log that follow its last write of s, up to dot.
 func (s State) extended(e extent, dot frontier.Dot) extent {
-	e.live, e.tends, e.adds = e.live.Add(frontier.Range{Origin: dot.Origin, First: s.firstUnnamed(dot.Origin), Last: dot.Seq}), nil, nil
+	e.live, e.tends, e.chores, e.adds = e.live.Add(s.unnamedUpTo(dot)), nil, nil, nil
 	return e
+}
+
+func (s State) unnamedUpTo(dot frontier.Dot) frontier.Range {
+	return frontier.Range{Origin: dot.Origin, First: s.firstUnnamed(dot.Origin), Last: dot.Seq}
 }
 
 // touch puts the write of next, which only moves or reaches the deadline of a head, in its extent.

@@ -29,6 +29,7 @@ func (s State) tending(sibling int, dot frontier.Dot) State {
 	head := s.siblings[sibling]
 	before := head.base.extent()
 	e := s.extended(before, dot)
+	e.chores = before.chores.Add(s.unnamedUpTo(dot))
 	if e.tends, e.adds = before.tends, before.adds; len(e.tends) == 0 {
 		e.tends = frontier.Of(only(head.Dot))
 	}
@@ -48,7 +49,7 @@ func (e *extent) joinChores(other extent) {
 	if len(other.tends) > 0 && other.event == StreamTended {
 		e.event = StreamTended
 	}
-	e.tends = unionIfBoth(e.tends, other.tends)
+	e.tends, e.chores = unionIfBoth(e.tends, other.tends), unionIfBoth(e.chores, other.chores)
 }
 
 func unionIfBoth(a, b frontier.Frontier) frontier.Frontier {

@@ -56,7 +56,7 @@ func (s *sequencer) unseen(key []byte, state record.State) *frontier.Frontier {
 
 // runOnHidden runs an op on a row that has hidden writes. They end first, so that it builds on none of them.
 func (s *sequencer) runOnHidden(st *step, o *opened, row record.State) record.Result {
-	o.head.Contested = o.head.Contested || s.mayHaveHistory(o.step.op.Key)
+	s.contest(o.step.op.Key, &o.head)
 	if result, done := s.leaveRow(st, o, row); done {
 		return result
 	}
@@ -88,8 +88,13 @@ func (s *sequencer) runOnHidden(st *step, o *opened, row record.State) record.Re
 	return result
 }
 
-func (s *sequencer) mayHaveHistory(key []byte) bool {
-	return len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key)
+// contest marks a head as Contested if its key may have a history. A request can bring a head ahead of that.
+func (s *sequencer) contest(key []byte, head *record.Head) {
+	head.Contested = head.Contested || len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key)
+	if !head.Contested && s.Lacks != nil && !head.Within(s.from(1)) {
+		coming, away := s.Lacks(key, head.Past().Minus(s.from(1)))
+		head.Contested = len(coming)+len(away) > 0
+	}
 }
 
 // leaveRow is a short way for the usual ops that write nothing to a hidden row.

@@ -53,6 +53,7 @@ func tell(steps []string) (_ *tale, problem string) {
 	names := []string{"a", "b", "c"}
 	for i, name := range names {
 		x.sites[name] = &teller{site: newSite(frontier.Origin(1+i), &x.now), heardOf: map[*toldDeadline]bool{}}
+		x.sites[name].Lacks = x.sites[name].lacks
 	}
 	for _, step := range steps {
 		words := strings.Fields(step)
@@ -80,6 +81,10 @@ func (x *tale) run(words []string) {
 		s.doAny(s.store.Orphans(1 << 20))
 		s.knows |= x.sites[last].knows
 		maps.Copy(s.heardOf, x.sites[last].heardOf)
+	case "glimpses":
+		s.glimpse(x.sites[last])
+	case "tends":
+		s.tend()
 	case "waits":
 		x.now += number
 	case "reads":
@@ -267,7 +272,7 @@ func randomTale(seed uint64) (steps []string) {
 }
 
 // shortest leaves out each step that the problem does not need.
-func shortest(steps []string) (_ []string, problem string) {
+func shortest(steps []string, tell func([]string) (*tale, string)) (_ []string, problem string) {
 	_, problem = tell(steps)
 	for i := len(steps) - 1; i >= 0 && problem != ""; i-- {
 		fewer := slices.Delete(slices.Clone(steps), i, i+1)
@@ -286,7 +291,7 @@ func TestEverySavedWriteIsAccountedFor(t *testing.T) {
 			t.Parallel()
 			for seed, found := part, 0; seed < *histories/2 && found < 10; seed += parts {
 				for _, start := range [][]string{nil, {"a parts", "b parts", "c parts"}} {
-					if steps, problem := shortest(append(start, randomTale(seed)...)); problem != "" {
+					if steps, problem := shortest(append(start, randomTale(seed)...), tell); problem != "" {
 						t.Errorf("%s, after %s", problem, strings.Join(steps, "; "))
 						found++
 					}

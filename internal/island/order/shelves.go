@@ -46,7 +46,7 @@ func (s *sequencer) fillShelf(st *step) {
 func (s *sequencer) unshelve(st *step) record.Result {
 	key := record.Owner(st.op.Key)
 	head := &s.lookAt(&step{op: record.OpenOp(record.TypeHash, key, 1), writer: st.writer}).head
-	head.Contested = head.Contested || s.mayHaveHistory(key)
+	s.contest(key, head)
 	shelf := s.state(st)
 	if !shelf.Shows() {
 		return record.Result{}

@@ -80,7 +80,7 @@ func TestEveryIncrementOfALimiterIsAccountedFor(t *testing.T) {
 			tales = append(tales, append(strings.Split("a put string; a EXPIRE 9; b meets a; c meets a; b PERSIST", ";"), steps...))
 		}
 		for _, steps := range tales {
-			if steps, problem := shortest(append(steps, "a meets b", "a meets c", "a reads")); problem != "" {
+			if steps, problem := shortest(append(steps, "a meets b", "a meets c", "a reads"), tell); problem != "" {
 				t.Fatalf("%s, after %s", problem, strings.Join(steps, "; "))
 			}
 		}

@@ -3,7 +3,7 @@
 
 Trigger: site b adds an entry in a split. In the merge site a adds one too, and so gets the key's head. A second split cuts that
 merge. Site a reads the stream, without b's entry, and deletes it. After the heal b's entry is neither there nor a conflict.
-Cause: not known. The other side's members of a set or hash become conflicts.
+Cause: site b's host joined the stream's runs after the cut, and the DEL took all the records under that chore's head.
 It showed in every run.
 Usage: python3 FILE ATOLL_BINARY [--control]    (in the control site a adds nothing in the merge)
 """

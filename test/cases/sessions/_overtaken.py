@@ -1,4 +1,4 @@
-"""A write that waits behind its own pipeline on a far node, while its app closes and saves another there."""
+"""A write that waits behind its own pipeline on a far node, while its app closes and saves another."""
 
 from typing import Any
 
@@ -14,9 +14,9 @@ def far_mesh() -> Sites:
     return Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=300)])
 
 
-def undone(mesh: Sites, key: str, old: Command, new: Command, read: Command, due: Any, waits: bool = False) -> str:
+def undone(mesh: Sites, key: str, old: Command, new: Command, read: Command, due: Any, waits: bool = False, next_node: str = NODE) -> str:
     """Says what is left if the old write has undone the new one, and the key has no conflict."""
-    first, second = mesh.client(NODE), mesh.client(NODE)
+    first, second = mesh.client(NODE), mesh.client(next_node)
     first.insist("GET", "busy")
     second.insist("GET", "busy")
     first.send(("SET", "busy", 1), ("MGET", "busy", key), old)

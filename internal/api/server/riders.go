@@ -9,6 +9,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
+	"atoll/internal/role/cache"
 )
 
 // A read between two writes of its key waits for the first, and the second waits for it. A pipeline of those takes a round
@@ -35,20 +36,27 @@ func (c *conn) ride() bool {
 		cmp.Or(checkKeys(tx.ops), c.checkLevel(tx.ops)) != "" {
 		return false
 	}
-	if fits, known := c.fitsAnAnswer(tx); !fits && (known || !c.mustRisk(k)) {
+	q := &tx.commands[0]
+	if fits, known := c.fitsAnAnswer(tx); c.mayOutrunNode(q) || !fits && (known || !c.mustRisk(k)) {
 		return false
 	}
-	q := &tx.commands[0]
 	c.countReads(k, -1)
 	k.cmd = &command{name: q.cmd.name, kind: write, rides: true, reply: &wording{'-', func(c *conn, results []record.Result) {
 		if refusal := c.refusalNow(&call{cmd: q.cmd, args: q.args}); refusal != "" {
 			c.out.Error(asRead(refusal))
+		} else if c.mayOutrunNode(q) {
+			c.out.Error("STALE " + cache.OnItsWay)
 		} else {
 			q.answerSaved(c, tx.ops, results)
 		}
 	}}}
 	c.board(k, tx.ops)
 	return true
+}
+
+// mayOutrunNode reports whether the host's answer could have members that the next read here would lack. It logs none that are only read.
+func (c *conn) mayOutrunNode(q *queued) bool {
+	return q.query != nil && c.server.backend.Status().Merging
 }
 
 // fitsAnAnswer reports whether the host is sure to have room for the reply to a transaction of one read, and whether the store has shown its size.

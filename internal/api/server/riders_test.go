@@ -72,6 +72,30 @@ func TestAReadWhoseRideFailsIsRefusedAsARead(t *testing.T) {
 	}
 }
 
+func TestNoReadOfMembersIsAnsweredByTheHostInAMerge(t *testing.T) {
+	const timeout = 4 * time.Second
+	pipeline := []string{"DEL k", "XLEN k", "DEL k"}
+	t.Run("it waits its turn", func(t *testing.T) {
+		f := startFarAway(t, timeout)
+		f.merging.Store(true)
+		f.stall()
+		c := f.dial()
+		c.send(pipeline...)
+		time.Sleep(timeout / 5)
+		f.awaitOps(1)
+		f.resume()
+		c.expect(":0", ":0", ":0")
+	})
+	t.Run("it has gone before the merge", func(t *testing.T) {
+		f := startFarAway(t, timeout)
+		c := f.dial()
+		requests := f.requestsOf(c, 3, pipeline...)
+		f.merging.Store(true)
+		endAll(requests, func(*order.Request) string { return "" })
+		c.expect(":...", "-STALE...", ":...")
+	})
+}
+
 // refusalsOf sends a long pipeline that sets a key and reads it with 7 others, to a host that is a tenth of its time away.
 func refusalsOf(t *testing.T, others string) (refused int) {
 	const rounds, timeout = 20, 4 * time.Second

@@ -14,5 +14,6 @@ type Summary struct {
 	Blank         bool // it has an island, in which no node remembers a host
 	Seeking       bool // it has just started, and may be about to meet nodes that it knows
 	Expecting     bool // the same, even if it has a host, which may have just started too
+	Merging       bool // its host may have members of collections that its own reads may still miss
 	Unmet         bool // it started empty, and has met no node that has had a host
 }

@@ -14,4 +14,9 @@ A model-run tester of the fix found that a last accent or tab still passed (`tes
 
 **Cost.** A UTF-16 file that ends in kana, or in some Chinese characters, needs a last line end. The refusal says so.
 
-**Left.** The cut value is still saved (`TestOpenACellThatWasCutIsTaken`). A whole file that ends in `12` has the same bytes, and is plain use.
+**Left.** The cut value is still saved (`TestOpenACellThatWasCutIsTaken`). No fix is possible:
+
+1. An editor saves `key,value⏎south,12` with no last line end, which RFC 4180 allows. The import must save `12`.
+2. A copy of `key,value⏎south,1250⏎` loses its last three bytes. The import must save nothing.
+
+The command gets the same bytes, and they can come through a pipe, with no size or date. Every cut that leaves a trace is refused: one in quotes, in a character, before a named column, in JSON Lines or in an export. A last cell that is shorter than the others, or the only one with no quotes, is also what a row that was added by hand looks like.

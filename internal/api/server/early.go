@@ -85,6 +85,7 @@ func (c *conn) readEarly(k *call) bool {
 		return false
 	case f != nil:
 		c.release(k)
+		c.replied.note(len(c.out.Buf)-start, k == &c.queue[0]) // a fetched read comes here even in its turn
 	}
 	c.keepIfRoom(k.cmd, start)
 	reply := bytes.Clone(c.out.Buf[start:])

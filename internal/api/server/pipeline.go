@@ -281,7 +281,7 @@ func (c *conn) reply(k *call) bool {
 		start := len(c.out.Buf)
 		done := c.run(k)
 		if c.hurried && done && k.is(read) {
-			c.replied.count, c.replied.largest = c.replied.count+1, max(c.replied.largest, len(c.out.Buf)-start)
+			c.replied.note(len(c.out.Buf)-start, true)
 		}
 		c.keepIfRoom(k.cmd, start)
 		return done

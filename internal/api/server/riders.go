@@ -88,6 +88,10 @@ type replySizes struct {
 	tooSlow        bool // see mustRisk
 }
 
+func (r *replySizes) note(size int, inTurn bool) {
+	r.count, r.largest = r.count+bit(inTurn), max(r.largest, size)
+}
+
 // mustRisk reports whether a read of unknown size rides all the same. It is refused if it proves too large.
 // So that takes a pipeline whose reads have been small, and that would otherwise run out of time.
 func (c *conn) mustRisk(k *call) bool {

@@ -97,11 +97,13 @@ func TestNoReadOfMembersIsAnsweredByTheHostInAMerge(t *testing.T) {
 }
 
 // refusalsOf sends a long pipeline that sets a key and reads it with 7 others, to a host that is a tenth of its time away.
-func refusalsOf(t *testing.T, others string) (refused int) {
+func refusalsOf(t *testing.T, others string, isCache bool) (refused int) {
 	const rounds, timeout = 20, 4 * time.Second
 	t.Parallel()
 	f := start(t, Config{Timeout: timeout})
 	f.upgraded.Store(true)
+	f.cache.Store(isCache)
+	f.keep(time.Millisecond)
 	c := f.dial()
 	c.script("SET o "+others, "+OK")
 	f.stall()
@@ -123,13 +125,18 @@ func refusalsOf(t *testing.T, others string) (refused int) {
 }
 
 func TestReadsOfUnknownSizeRideOnceTheyHaveProvedSmall(t *testing.T) {
-	if refused := refusalsOf(t, "small"); refused > 0 {
-		t.Errorf("%d commands were refused", refused)
+	t.Parallel()
+	for role, isCache := range map[string]bool{"keeper": false, "cache": true} {
+		t.Run(role, func(t *testing.T) {
+			if refused := refusalsOf(t, "small", isCache); refused > 0 {
+				t.Errorf("%d commands were refused", refused)
+			}
+		})
 	}
 }
 
 func TestOpenLargeReadsBetweenWritesRunOutOfTime(t *testing.T) {
-	if refusalsOf(t, strings.Repeat("x", 20_000)) == 0 {
+	if refusalsOf(t, strings.Repeat("x", 20_000), false) == 0 {
 		t.Fatal("none was refused, so this is no open bug")
 	}
 	t.Log("expected failure: each read took a round trip")

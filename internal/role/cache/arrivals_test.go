@@ -37,6 +37,19 @@ func TestANewConnectionWithNoProofWaitsOutTheLease(t *testing.T) {
 	}
 }
 
+func TestAKeeperWhoseStandInIsSilentPeeksAtItsOwnCopy(t *testing.T) {
+	s := newSite(t, DefaultMemory)
+	s.first.from = Source{Node: "second", Whole: true, Keeps: true}
+	s.set("k", "new", s.second)
+	s.second.diedAt = s.now
+	peek := get("k")
+	peek.Peek = true
+	asked := s.now
+	if a := s.first.begin(peek)(); valueOf(a) != "old" || a.Age < s.now-asked || s.now-asked > patience {
+		t.Errorf("after %v it gives %+v", s.now-asked, a)
+	}
+}
+
 func TestAPeekCountsTheAgeOfTheAnswerThatItRemembers(t *testing.T) {
 	s := newSite(t, DefaultMemory)
 	s.cache.unproved, s.first.unproved = true, true

@@ -184,12 +184,15 @@ func (f *Front) mayHaveShown(now time.Duration, records frontier.Frontier) {
 
 // Read takes an app's read.
 func (f *Front) Read(now time.Duration, r *Read) {
-	if r.Peek && f.peek(now, r) {
+	if r.Peek && f.peek(now, r, !f.Remote()) {
 		return
 	}
 	j := f.newJob()
 	j.read, j.keys, j.queries, j.token, j.deadline = r, r.Keys, r.Queries, r.Need, r.Deadline
 	j.atomic, j.presence, j.conflicts, j.part, j.query, j.wait = r.Atomic, r.Presence, r.Conflicts, r.Part, r.Query, r.Wait
+	if r.Peek && f.source.Keeps { // the rest is for falling back on the copy
+		j.deadline = now + (r.Deadline-now)/2
+	}
 	f.submit(now, j)
 }
 
@@ -201,12 +204,12 @@ func (f *Front) freshAt(j *job) time.Duration {
 	return max(f.answeredAsOf, j.arrived-fresh.MaxAge)
 }
 
-// peek answers from what was served or from a copy that is in use, unless another node may know better.
-func (f *Front) peek(now time.Duration, r *Read) bool {
+// peek answers from what was served or, with no better node to ask, from a whole copy.
+func (f *Front) peek(now time.Duration, r *Read, noneToAsk bool) bool {
 	res, oldest, dated := result{}, now, true
 	for _, key := range r.Keys {
 		state, at, ok := f.served.get(key)
-		if !ok && (!f.source.Keeps || f.Remote()) {
+		if !ok && !(f.source.Keeps && noneToAsk) {
 			return false
 		}
 		if !ok {

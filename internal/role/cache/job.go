@@ -130,6 +130,7 @@ func (f *Front) end(now time.Duration, j *job, res result) {
 		j.write.Done(res.Outcome)
 	case j.claim.Seq > 0:
 		f.endClaim(now, j, &res)
+	case j.read.Peek && res.Fate != order.Saved && f.peek(now, j.read, true):
 	default:
 		a := j.read.answer(&res)
 		if j.read.Peek {

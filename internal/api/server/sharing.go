@@ -54,9 +54,9 @@ func (c *conn) keysHold(ops []record.Op) (old int, alone bool) {
 		if old += size; op.Kind.Edits() || op.Kind == record.Copy { // its record may be as large as any value, and 16 of those fit a batch
 			old += requestOldBytes / 16
 		}
-		// A query may use up a request's limits.
+		// A query may use up a request's limits. A SET of a stock must share no outcome, which would pass for its OK.
 		alone = alone || op.Kind >= record.Select || op.Kind == record.Copy && own.HasCollections() ||
-			op.Several && len(c.queue) > 1 && (op.Kind.MovesStock() || c.mayBeStock(own, op.Key))
+			len(c.queue) > 1 && (op.Several && op.Kind.MovesStock() || (op.Several || order.Blind(*op)) && c.mayBeStock(own, op.Key))
 		c.noteComing(own, op, size)
 	}
 	return old, alone
@@ -70,7 +70,7 @@ func (c *conn) sizeOf(own *store.Store, key []byte) int {
 }
 
 func (c *conn) mayBeStock(own *store.Store, key []byte) bool {
-	return !record.IsRow(key) && (c.unanswered != nil && c.unanswered[hashKey(key)].stock || own.HasStock() && own.State(key).Ledger() != nil)
+	return !record.IsRow(key) && (c.unanswered != nil && c.unanswered[hashKey(key)].stock || own.IsStock(key))
 }
 
 func (c *conn) noteComing(own *store.Store, op *record.Op, before int) {

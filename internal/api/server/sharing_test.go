@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 )
@@ -46,6 +47,26 @@ func TestAWriteThatMeetsAStockFailsAlone(t *testing.T) {
 	requests := f.requestsOf(c, 5, "ATOLL.PUT beds 5", "SET a 1", "DEL old beds", "INCR b")
 	endAll(requests, ifItNames("beds", order.OnStock))
 	c.expect(":0", "+OK", "-WRONGTYPE...", ":0")
+}
+
+// The writes of a request share an outcome, and a client takes SAVED for a SET's OK.
+func TestASetOfAStockSharesNoOutcome(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute})
+	f.upgraded.Store(true)
+	dot := frontier.Dot{Origin: 2, Seq: 1}
+	stock, _, _ := record.State{}.WithLedger(record.Ledger{{}}, &record.Op{}, record.Write{Dot: dot})
+	b := record.NewBuilder(dot)
+	b.Add([]byte("beds"), stock, nil)
+	f.store.Apply(b.Finish())
+	requests := f.requestsOf(f.dial(), 5, "SET a 1", "SET b 1", "SET beds 99", "SETEX beds 10 99", "SET c 1")
+	var sizes []int
+	endAll(requests, func(r *order.Request) string {
+		sizes = append(sizes, len(r.Ops))
+		return ""
+	})
+	if want := []int{2, 1, 1, 1}; !slices.Equal(sizes, want) {
+		t.Errorf("the requests have %v writes, want %v", sizes, want)
+	}
 }
 
 func TestWritesToAKeyThatTheirPipelineMakesLargeShareNoLargeRequest(t *testing.T) {

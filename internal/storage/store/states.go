@@ -152,15 +152,27 @@ func (t *states) lend(l *Loan, key []byte) record.State {
 var cellReaders = sync.Pool{New: func() any { return new(record.Coder) }}
 
 func (t *states) appendState(dst, key []byte) []byte {
+	t.show(key, func(s record.State) { dst = s.Append(dst) })
+	return dst
+}
+
+func (t *states) isStock(key []byte) (is bool) {
+	t.show(key, func(s record.State) { is = s.Ledger() != nil })
+	return is
+}
+
+// show gives use a state that is valid only during the call.
+func (t *states) show(key []byte, use func(record.State)) {
 	_, rest := t.find(t.hash(key), key)
 	if rest == nil {
-		return record.State{}.Append(dst)
+		use(record.State{})
+		return
 	}
 	c := cellReaders.Get().(*record.Coder)
 	defer cellReaders.Put(c)
 	s, _ := t.decode(c, rest)
 	c.Known = nil // or the pool would keep a page alive
-	return s.Append(dst)
+	use(s)
 }
 
 // decode reads what follows a cell's key, recycling c.

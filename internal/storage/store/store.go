@@ -69,6 +69,12 @@ func (s *Store) HasStock() bool {
 	return s.states.coder.Origins.NamesStock()
 }
 
+// IsStock allocates nothing for another kind of key.
+func (s *Store) IsStock(key []byte) bool {
+	defer s.mu.read().RUnlock()
+	return s.states.coder.Origins.NamesStock() && s.states.isStock(key)
+}
+
 // A Loan is memory for one state at a time. Its zero value is ready.
 type Loan struct {
 	coder record.Coder

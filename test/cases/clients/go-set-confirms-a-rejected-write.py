@@ -10,27 +10,7 @@ It showed in every run.
 Usage: python3 FILE ATOLL_BINARY [--control]    (the control loses no packet). It needs Go and nft.
 """
 
-import subprocess
+from _rejected import set_a_stock
+from lib.byhand import judge
 
-from _gocalls import App
-from lib.byhand import World, judge, split
-from lib.case import sleep
-
-
-def main(world: World, control: bool) -> tuple[bool, str]:
-    a, _, c = world.mesh("abc", "--beacons=false")
-    a.ask("ATOLL.STOCK", "beds", "", 12)
-    app = App(world, "set", c.addr)
-    split()  # makes the chain
-    if not control:
-        subprocess.run(["nft", f"add rule ip cut in udp dport {c.mesh} drop"], check=True)
-    app.begin()
-    sleep(3)
-    split()
-    result = app.line("result")
-    sleep(2)
-    value, history = a.ask("GET", "beds"), a.ask("ATOLL.CONFLICTS", "beds")
-    return result == "result <nil>" and value != "99" and not history, f"Set(beds, 99) gave {result[:70]!r}; the key is {value}, and its history {history}"
-
-
-judge(main)
+judge(lambda world, control: set_a_stock(world, control, "set"))

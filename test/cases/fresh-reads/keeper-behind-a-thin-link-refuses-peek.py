@@ -13,7 +13,7 @@ from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Sites([site("a", 64, 32, 16), site("b", 8)], [radio("ab")]) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8), site("c", 4)], [radio("ab"), radio("ac")]) as mesh:
         mesh.client("a-1").insist("SET", "beds", 12)
         with wide_feed(mesh, "a-2"):
             sleep(2)

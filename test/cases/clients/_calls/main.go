@@ -25,6 +25,8 @@ func main() {
 	switch os.Args[1] {
 	case "set":
 		fmt.Println("result", c.Set(ctx, "beds", "99"))
+	case "sets":
+		fmt.Println("result", c.DoMany(ctx, []any{"SET", "other", "1"}, []any{"SET", "beds", "99"})[1].Err)
 	case "transact":
 		_, err := c.Transact(ctx, []any{"SET", "beds", "99"}, []any{"PUBLISH", "alerts", "beds"})
 		fmt.Println("result", err)

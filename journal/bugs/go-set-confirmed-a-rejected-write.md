@@ -12,4 +12,14 @@
 
 **Cost.** One more round trip to settle a `SET` with an ID.
 
-**Left.** Pipelined writes share one outcome. So such a `SET` with no ID is still confirmed if it was in one `DoMany` with writes that were saved.
+## In a pipeline
+
+**How it showed.** Pipelined writes share one outcome. So such a `SET` was still confirmed if it was in one `DoMany` with a write that was saved (`clients/go-pipeline-confirms-a-rejected-write`).
+
+**Fix.** A keeper gives a `SET` of a stock a request of its own, as it did an `MSET`. A cache does so for every write.
+
+**Test.** `TestASetOfAStockSharesNoOutcome`.
+
+**Cost.** A keeper takes 20 ns longer for each pipelined `SET`, and 160 ns if its store has a stock.
+
+**Left.** A stock that has yet to reach the app's keeper, as in a merge (`TestOpenASetThatMetAStockSharesTheReceiptOfItsRequest`). The host could refuse the whole request, but it cannot tell a pipeline from a transaction, whose other commands must run. That was not tried.

@@ -14,6 +14,11 @@
 
 **On a cache, no read of unknown size rode** (`commands-run/cache-refuses-a-pipeline-that-reads-its-hash`). Its replies are fetched, and took a path on which none was counted. They now count. The answer is right for the same reason as on a keeper, and [none rides in a merge](pipelined-read-went-back-in-a-merge.md).
 
+**A read was judged by the wrong size.** A model-run tester of clients found both ways.
+
+- A read behind a `STORE`, `COPY`, `RENAME` or script went by its key's size from before, rode, and was refused as too large (`commands-run/riding-read-of-a-stored-set-is-refused`). Behind such a write no size now counts as known (`TestAReadOfWhatItsPipelineBuildsWaitsItsTurn`).
+- A short range of a large collection never rode (`commands-run/pipeline-of-short-ranges-is-refused`). It now counts as of unknown size, if a trial on the node's own copy is small (`TestAShortReadOfALargeCollectionRides`). Each such read so runs twice.
+
 **Cost.** Those reads take the host's time and a log entry each. About 250 share a round trip.
 
-**Left.** Reads of over 128 KiB still wait their turn (`TestOpenLargeReadsBetweenWritesRunOutOfTime`). One may not fit a transaction's reply, and could not be run again once the next write has gone.
+**Left.** Reads of over 128 KiB still wait their turn (`TestOpenLargeReadsBetweenWritesRunOutOfTime`). One may not fit a transaction's reply, and could not be run again once the next write has gone. `ATOLL.GET` and a transaction that only reads do not ride either.

@@ -24,6 +24,7 @@ type pipeline struct {
 	queue        []call
 	queuedWrites int
 	queuedBytes  int
+	builders     int            // started writes in the queue that have an op which builds
 	lateBytes    int            // the part of that which was taken in past the limits; see shed
 	lag          time.Duration  // how long the last write was in the queue
 	passed       int            // calls at the front that later writes need not wait for
@@ -69,6 +70,7 @@ type call struct {
 	wanted     bool // a subscription that has been asked for; see want
 	replayable bool // it may be the first of a pipeline; see refuse
 	unworded   bool // refuse has put off its answer
+	builds     bool // it counts in builders
 	late       bool // its weight is in lateBytes
 }
 
@@ -227,7 +229,7 @@ func (c *conn) retire(k *call) {
 	if k.cost > 0 {
 		c.settleWrite(k)
 	}
-	c.queuedBytes -= k.weight
+	c.queuedBytes, c.builders = c.queuedBytes-k.weight, c.builders-bit(k.builds)
 	clear(k.args)
 	*k = call{}
 }

@@ -37,7 +37,10 @@ func (c *conn) ride() bool {
 		return false
 	}
 	q := &tx.commands[0]
-	if fits, known := c.fitsAnAnswer(tx); c.mayOutrunNode(q) || !fits && (known || !c.mustRisk(k)) {
+	if own := c.server.backend.Store(); c.mayOutrunNode(q) || own != nil && own.Shown().Bars(k.cmd.keysOf(k.args)) {
+		return false
+	}
+	if fits, large := c.fitsAnAnswer(tx); !fits && (!c.mustRisk(k) || large && !c.picksLittle(q.query)) {
 		return false
 	}
 	c.countReads(k, -1)
@@ -59,8 +62,8 @@ func (c *conn) mayOutrunNode(q *queued) bool {
 	return q.query != nil && c.server.backend.Status().Merging
 }
 
-// fitsAnAnswer reports whether the host is sure to have room for the reply to a transaction of one read, and whether the store has shown its size.
-func (c *conn) fitsAnAnswer(tx *transaction) (fits, known bool) {
+// fitsAnAnswer reports whether the host is sure to have room for the reply to a transaction of one read, and whether its collection is known to be large.
+func (c *conn) fitsAnAnswer(tx *transaction) (fits, large bool) {
 	const mostValues = order.MaxToldBytes/record.MaxValueBytes - 1
 	q := tx.commands[0].query
 	switch {
@@ -79,7 +82,19 @@ func (c *conn) fitsAnAnswer(tx *transaction) (fits, known bool) {
 	}
 	size := &collection.Query{Type: record.TypeHash, Keys: q.Keys, By: collection.Size, Limit: defaultSamples}
 	found := own.Select(q.Keys, []*collection.Query{size}, &collection.Budget{Work: collection.MaxWork, Bytes: ridingBytes}, nil)[0].Found
-	return found.Status == collection.OK && found.Count+int64(c.portion.open) < ridingBytes, found.Count >= ridingBytes
+	return found.Status == collection.OK && c.builders == 0 && found.Count+int64(c.portion.open) < ridingBytes, found.Count >= ridingBytes
+}
+
+// builds reports whether op can give a collection far more than its own bytes.
+func builds(op record.Op) bool {
+	return op.Kind == record.Copy || op.Kind == record.Gather || op.Kind == record.Script
+}
+
+// picksLittle reports whether a query is short and its reply small, by the node's own copy.
+func (c *conn) picksLittle(q *collection.Query) bool {
+	own, budget := c.server.backend.Store(), collection.Budget{Work: shortWork, Bytes: ridingBytes}
+	return own != nil && own.Select(q.Keys, []*collection.Query{q}, &budget, nil)[0].Found.Status == collection.OK &&
+		budget.Work >= 0 && budget.Bytes >= 0 && !budget.Cramped
 }
 
 // replySizes are those of the reads that have waited their turn since the queue was empty.

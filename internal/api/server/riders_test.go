@@ -98,16 +98,20 @@ func TestNoReadOfMembersIsAnsweredByTheHostInAMerge(t *testing.T) {
 
 // refusalsOf sends a long pipeline that sets a key and reads it with 7 others, to a host that is a tenth of its time away.
 func refusalsOf(t *testing.T, others string, isCache bool) (refused int) {
+	return refusalsAfter(t, isCache, func(f *fake) { f.dial().script("SET o "+others, "+OK") }, "SET k 1", "MGET k o o o o o o o")
+}
+
+func refusalsAfter(t *testing.T, isCache bool, fill func(*fake), write, read string) (refused int) {
 	const rounds, timeout = 20, 4 * time.Second
 	t.Parallel()
 	f := start(t, Config{Timeout: timeout})
 	f.upgraded.Store(true)
 	f.cache.Store(isCache)
 	f.keep(time.Millisecond)
+	fill(f)
 	c := f.dial()
-	c.script("SET o "+others, "+OK")
 	f.stall()
-	c.send(slices.Repeat([]string{"SET k 1", "MGET k o o o o o o o"}, rounds)...)
+	c.send(slices.Repeat([]string{write, read}, rounds)...)
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(timeout / 10) {
 			f.mu.Lock()
@@ -131,6 +135,33 @@ func TestReadsOfUnknownSizeRideOnceTheyHaveProvedSmall(t *testing.T) {
 			if refused := refusalsOf(t, "small", isCache); refused > 0 {
 				t.Errorf("%d commands were refused", refused)
 			}
+		})
+	}
+}
+
+func TestAShortReadOfALargeCollectionRides(t *testing.T) {
+	fill := func(f *fake) { f.fillHash("k", 3) }
+	if refused := refusalsAfter(t, false, fill, "EXPIRE k 1000", "HKEYS k"); refused > 0 {
+		t.Errorf("%d commands were refused", refused)
+	}
+}
+
+func TestAReadOfWhatItsPipelineBuildsWaitsItsTurn(t *testing.T) {
+	const timeout = 4 * time.Second
+	for _, build := range []string{"SUNIONSTORE k big", "RENAME big k", "EVAL return 1 k"} {
+		t.Run(build, func(t *testing.T) {
+			t.Parallel()
+			f := startFarAway(t, timeout)
+			f.stall()
+			f.dial().send(build, "SMEMBERS k", "SET k last")
+			time.Sleep(timeout / 4)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if len(f.waiting) != 1 {
+				t.Errorf("%d requests have gone, want the first alone", len(f.waiting))
+			}
+			f.stalled = false
+			f.expireLocked(f.Now() + timeout)
 		})
 	}
 }

@@ -83,6 +83,9 @@ func (c *conn) readsKeyOf(ops []record.Op) bool {
 func (c *conn) board(k *call, ops []record.Op) {
 	size := 0
 	for _, op := range ops {
+		if !k.builds && builds(op) {
+			k.builds, c.builders = true, c.builders+1
+		}
 		size += len(op.Key) + len(op.Value) + len(op.Match)
 		if op.WantOld && size < order.MaxToldBytes { // its answer may be as large as any value
 			size += record.MaxValueBytes

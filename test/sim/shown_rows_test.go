@@ -1,9 +1,16 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
+	"atoll/internal/island/order"
+	"atoll/internal/role/cache"
 )
 
 func TestAFieldThatTheHostHasShownInAMergeDoesNotGoBack(t *testing.T) {
@@ -38,4 +45,97 @@ func TestAFieldThatTheHostHasShownInAMergeDoesNotGoBack(t *testing.T) {
 			b.wantMembers("b-1", field(way.key, "beds"), b.members("a-1", field(way.key, "beds")))
 		}
 	})
+}
+
+// Site b has three keepers and a cache.
+var slowMergeWithFarCache = strings.Replace(slowMergePair, "nodes: 2, ram_gib: [8, 4]", "nodes: 4, ram_gib: [8, 6, 4, 1]", 1)
+
+const readBeds = "EVAL return(redis.call('HGET',KEYS[1],'beds')) 1 "
+
+func onLog(command ...string) *collection.Query {
+	return &collection.Query{Type: record.TypeStream, By: collection.Stream, Keys: [][]byte{[]byte("log")}, Names: [][]byte{stream.Pack(command...)}}
+}
+
+// showInAMerge has a node's scripts read what only the host's side has.
+func (b bench) showInAMerge(node string) {
+	const fill = "HSET ward beds N;HSET unread beds N;HSET ended beds N;SADD crew N;XADD log * n N"
+	b.Run(5 * time.Second)
+	b.runs("a-1", strings.ReplaceAll(fill, "N", "1"))
+	b.inMidMerge(func() {
+		for _, op := range b.bulk("near", 3<<20) {
+			b.save("a-0", op)
+		}
+		b.runs("a-1", strings.ReplaceAll(fill, "N", "2")+";SREM crew 1")
+	})
+	b.Run(2 * time.Second)
+	for range 2 { // they go on in the merge
+		if got := string(b.runs(node, "SMEMBERS crew;XLEN log;HLEN ended;"+readBeds+"ward").Old); !strings.Contains(got, "2") {
+			b.t.Fatalf("the script gave %q", got)
+		}
+	}
+	b.runs(node, "HINCRBY ward beds 0")
+	b.runs(node, "HINCRBY unread beds 0")
+	b.stillMerging(node, "a-1")
+}
+
+// expectNoOldRows follows showInAMerge and a split.
+func (b bench) expectNoOldRows(node string) {
+	b.t.Helper()
+	for _, command := range []string{"EVAL return(redis.call('SCARD',KEYS[1])) 1 crew", "SET x 1;XLEN log", "SPOP crew", "SREM crew 2", "SUNIONSTORE all crew", "HINCRBY ended beds 1"} {
+		if b.runAll(node, command)[0].Fate != order.Refused {
+			b.t.Errorf("%s ran on %s without the rows that it had shown", command, node)
+		}
+	}
+	b.wantMembers(node, field("ended", "beds"), "refused")
+	b.wantMembers(node, onLog("xlen", "log"), "refused")
+	b.runs(node, "XADD log * n 3;"+readBeds+"unread")
+	if b.members(node, onLog("xread", "streams", "log", "0")) == "refused" {
+		b.t.Errorf("a reader of the stream on %s is refused", node)
+	}
+}
+
+func TestNoCommandGoesBackOnAScriptAfterASplitHasCutItsMerge(t *testing.T) {
+	o := idle()
+	o.Roles = append(slices.Repeat([]cache.Role{cache.RoleAuto}, 6), cache.RoleCache)
+	for name, script := range map[string]func(b bench) (node string){
+		"keeper": func(b bench) string {
+			b.showInAMerge("b-1")
+			b.wantMembers("b-1", onLog("xlen", "log"), "refused")
+			b.cutMergeShort()
+			b.runs("b-1", "HSET ended other 1")
+			return "b-1"
+		},
+		"keeper that has restarted": func(b bench) string {
+			b.showInAMerge("b-1")
+			b.cutMergeShort()
+			b.stopFor(b.Machine("b-1"), time.Second, true)
+			b.Run(8 * time.Second)
+			return "b-1"
+		},
+		"cache whose keeper has restarted": func(b bench) string {
+			b.showInAMerge("b-3")
+			b.cutMergeShort()
+			for _, keeper := range []string{"b-0", "b-1", "b-2"} {
+				b.stopFor(b.Machine(keeper), time.Second, true)
+				b.Run(8 * time.Second)
+			}
+			return "b-3"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, slowMergeWithFarCache, o, func(b bench) {
+				node := script(b)
+				b.expectNoOldRows(node)
+				b.runs(node, "SET ended text")
+				b.Run(time.Second)
+				b.runs(node, "EVAL return(redis.call('GET',KEYS[1])) 1 ended")
+
+				b.Do("{do: heal}")
+				b.await(time.Minute, "site b has site a's writes", func(*Machine) bool { return b.Machine("b-1").Node.Held().Covers(b.Machine("a-1").Node.Held()) })
+				b.awaitMerge()
+				b.wantMembers(node, onLog("xlen", "log"), b.members("a-1", onLog("xlen", "log")))
+				b.runs(node, "SPOP crew;"+readBeds+"ward")
+			})
+		})
+	}
 }

@@ -42,6 +42,12 @@ func (r *Reading) Of(i int) [][]byte {
 	return append(args, []byte("streams"), r.Keys[i], r.IDs[i])
 }
 
+// IsRead reports whether a packed command is from Of, and for no group.
+func IsRead(packed []byte) bool {
+	args := Unpack(packed)
+	return len(args) > 0 && string(args[0]) == "xread"
+}
+
 // Check is a packed command that only refuses as Of would, if a stream lacks the group.
 func (r *Reading) Check() []byte { return Pack(checkCommand, r.group) }
 

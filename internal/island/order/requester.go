@@ -30,6 +30,8 @@ type RequesterConfig struct {
 	SendUp func(now time.Duration, msg []byte)
 	// Saved, if set, hears of each request that is about to get that answer.
 	Saved func(ops []record.Op)
+	// GoesBack, if set, reports whether a request needs more than the host holds and can ask for.
+	GoesBack func(ops []record.Op, hostHolds, coming frontier.Frontier) bool
 }
 
 // A Requester takes this node's writes to the host and answers them from the

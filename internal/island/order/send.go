@@ -182,7 +182,11 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 			return now + max(wait, mostBatchGap)
 		}
 		q.waiting.take(c)
-		q.enter(now, c, merging, hostHolds)
+		if q.GoesBack != nil && q.GoesBack(c.Ops, hostHolds, route.Coming.All) {
+			q.refuse(c, Unmerged)
+		} else {
+			q.enter(now, c, merging, hostHolds)
+		}
 	}
 	return q.sweepAt
 }

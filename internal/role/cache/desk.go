@@ -7,6 +7,7 @@ import (
 
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
+	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
 	"atoll/internal/storage/store"
 )
@@ -79,6 +80,10 @@ func (d *Desk) onJobs(now time.Duration, peer string, r *wire.Reader, packed boo
 		if r.Err() != nil {
 			break
 		}
+		if j.note != nil {
+			d.front.NoteShown(j.note.key, j.note.records)
+			continue
+		}
 		if own := d.front.Replica; j.follow {
 			d.rowLogOf(now, peer).follow(j.keys[0], j.token, own.Held(), own.Store())
 			continue
@@ -109,6 +114,9 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 	}
 	if c.sendBy = min(c.sendBy, by); len(c.results) == 0 {
 		d.due, c.sendBy = append(d.due, c), by
+	}
+	if j.ops != nil && res.Fate == order.Saved {
+		c.results = d.front.appendShown(c.results, c.peer, j.keys, startShownResult)
 	}
 	before := len(c.results)
 	if res.spared, res.answer = j.spared, j.answer; c.thin && j.ops != nil {

@@ -52,6 +52,7 @@ type Config struct {
 	Recent    iter.Seq[record.Batch]                           // likewise
 	Paused    func(peer string) bool                           // likewise
 	TellBelow func(msg []byte)                                 // the keepers that get the feed through this node
+	NoteShown func(key []byte, records frontier.Frontier)      // see shown_rows.go
 }
 
 // A Source is where a Front sends its jobs.

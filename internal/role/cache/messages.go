@@ -26,6 +26,13 @@ const asksWriteWith = asksWrite | 1
 // asksToFollow and givesRows stand there for the two messages of row_log.go.
 const asksToFollow, givesRows = asksWrite | 2, givesReadings | 2
 
+// tellsShown stands there in both directions for a note of shown_rows.go.
+const tellsShown = asksWrite | 3
+
+func startShownJob(b []byte) []byte { return append(appendJobStart(b, 0, &job{}, 0), tellsShown) }
+
+func startShownResult(b []byte) []byte { return append(wire.AppendUint(b, 0), tellsShown) }
+
 // givesAnswer and a claimed answer come ahead of the fate.
 const givesAnswer = 0x20
 
@@ -40,11 +47,14 @@ func Borrows(kind byte) bool { return kind == wire.KindJobs || kind == wire.Kind
 
 // A deadline crosses a link as a span from the moment of sending.
 
-func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
+func appendJobStart(b []byte, id uint64, j *job, now time.Duration) []byte {
 	b = append(wire.AppendUint(b, id), j.hops+1)
 	b = wire.AppendInt(b, (j.deadline - now).Milliseconds())
-	b = wire.AppendInt(j.floor.Append(j.token.Append(b)), j.floorTime)
-	if j.ops != nil {
+	return wire.AppendInt(j.floor.Append(j.token.Append(b)), j.floorTime)
+}
+
+func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
+	if b = appendJobStart(b, id, j, now); j.ops != nil {
 		b = wire.AppendList(j.appendWriteTag(b), j.ops, record.Op.Append)
 		b = wire.AppendUint(wire.AppendUint(b, uint64(j.from.Writer)), uint64(j.from.Number))
 		return j.follows.Append(wire.AppendList(b, j.carried, record.State.Append))
@@ -112,6 +122,8 @@ func readJob(r *wire.Reader, j *job, now time.Duration) {
 		j.setOps(wire.ReadList(r, record.ReadOp))
 		j.from.Writer, j.from.Number, j.carried = record.Writer(r.Uint()), uint32(r.Uint()), wire.ReadList(r, record.ReadState)
 		j.follows = frontier.Read(r)
+	case tellsShown:
+		j.note = readShown(r)
 	case asksToFollow:
 		j.follow = true
 		j.addKey(r.Bytes())
@@ -181,6 +193,9 @@ func readResult(r *wire.Reader, last *order.Outcome) (id uint64, res result) {
 		return id, res
 	}
 	r.Own()
+	if byte(res.Fate) == tellsShown {
+		return id, result{note: readShown(r)}
+	}
 	if byte(res.Fate) == givesRows {
 		return id, result{rows: append([]byte{}, r.Bytes()...)}
 	}

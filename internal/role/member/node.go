@@ -236,7 +236,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 }
 
 func (n *Node) wireDataPath(now time.Duration) {
-	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp, Saved: n.noteShownRows})
+	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp, Saved: n.noteShownRows, GoesBack: n.goesBackOnRows})
 	n.requester.Floors.Own = n.writer
 	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
 		Owed: n.readsWaitFor, Synced: n.standbyHas, Above: n.comesFromAbove})
@@ -250,7 +250,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
 		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock, Way: n.way,
-		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, Level: n.Level})
+		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, Level: n.Level, NoteShown: n.addShownRows})
 	n.front.Lent, n.front.LeadsSaved, n.front.Bequeathed, n.lenders.startedAt = n.lent, n.leadsSaved, n.bequeathed, now
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()

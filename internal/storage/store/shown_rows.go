@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 )
 
@@ -20,19 +21,36 @@ func (s *Store) Shown() *ShownRows { return &s.shownRows }
 
 // Add notes that an answer may have shown what some records did to a key.
 func (r *ShownRows) Add(key []byte, records frontier.Frontier) {
-	if earlier, ok := r.owed.Load(string(key)); ok {
-		records = records.Union(earlier.(frontier.Frontier))
-	}
-	r.owed.Store(string(key), records)
+	r.owed.Store(string(key), records.Union(r.Of(key)))
 	r.any.Store(true)
 }
 
-// Bars reports whether a read of members of some keys could go back.
-func (r *ShownRows) Bars(keys [][]byte) bool {
-	return r.any.Load() && slices.ContainsFunc(keys, func(key []byte) bool {
-		_, owed := r.owed.Load(string(key))
-		return owed
-	})
+// Any reports whether there may be such a collection.
+func (r *ShownRows) Any() bool { return r.any.Load() }
+
+// Of gives the records that were added for a key.
+func (r *ShownRows) Of(key []byte) frontier.Frontier {
+	owed, _ := r.owed.Load(string(key))
+	records, _ := owed.(frontier.Frontier)
+	return records
+}
+
+// All lists them, or gives nil.
+func (r *ShownRows) All() (all RowsAhead) {
+	if r.Any() {
+		all = RowsAhead{}
+		r.owed.Range(func(key, records any) bool {
+			all[key.(string)] = records.(frontier.Frontier)
+			return true
+		})
+	}
+	return all
+}
+
+// Bars reports whether a read of members of some keys could go back. A stream's follower goes on: it misses no entry, however late that comes.
+func (r *ShownRows) Bars(keys [][]byte, queries []*collection.Query) bool {
+	return r.Any() && slices.ContainsFunc(keys, func(key []byte) bool { return len(r.Of(key)) > 0 }) &&
+		slices.ContainsFunc(queries, func(q *collection.Query) bool { return q != nil && !q.Follows() })
 }
 
 // Keep drops the keys that lack nothing more.

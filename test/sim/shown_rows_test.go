@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 	"atoll/internal/island/order"
-	"atoll/internal/role/cache"
 )
 
 func TestAFieldThatTheHostHasShownInAMergeDoesNotGoBack(t *testing.T) {
@@ -95,8 +93,6 @@ func (b bench) expectNoOldRows(node string) {
 }
 
 func TestNoCommandGoesBackOnAScriptAfterASplitHasCutItsMerge(t *testing.T) {
-	o := idle()
-	o.Roles = append(slices.Repeat([]cache.Role{cache.RoleAuto}, 6), cache.RoleCache)
 	for name, script := range map[string]func(b bench) (node string){
 		"keeper": func(b bench) string {
 			b.showInAMerge("b-1")
@@ -123,7 +119,7 @@ func TestNoCommandGoesBackOnAScriptAfterASplitHasCutItsMerge(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onSeeds(t, slowMergeWithFarCache, o, func(b bench) {
+			onSeeds(t, slowMergeWithFarCache, withFarCache(), func(b bench) {
 				node := script(b)
 				b.expectNoOldRows(node)
 				b.runs(node, "SET ended text")

@@ -98,17 +98,23 @@ func (l *changeLog) noteLate(row int, held, late record.State) {
 	}
 }
 
-// noteLateRow follows the join of a row. If its head has come first, as in a merge, nothing else will tell of that change.
+// noteLateRow follows the join of a row. If its head has come first, as in a merge, nothing else will tell of that change:
+// neither the log, nor a search of the keys that have changed since a mark.
 func (s *Store) noteLateRow(m *members, key []byte, state record.State) {
+	l, changed := &s.states.log, s.states.log.rowChanged
+	l.rowChanged = false
+	logs := l.ring != nil && m.lateChange <= l.readTo.Load()
+	if !changed || !logs && m.lateBefore > s.marks.now || m.head.Lacks(state) {
+		return
+	}
 	t, owner, _ := record.SplitRowKey(key)
-	l := &s.states.log
-	if l.rowChanged && l.ring != nil && m.lateChange <= l.readTo.Load() && !m.head.Lacks(state) && m.head.Shown(t, state).Written() {
-		if slot, _ := s.states.find(s.states.hash(owner), owner); slot != nil {
-			l.add(s.states.cell(*slot).row(), someWrites)
+	if slot, _ := s.states.find(s.states.hash(owner), owner); slot != nil && m.head.Shown(t, state).Written() {
+		head := s.states.cell(*slot).row()
+		if s.states.rows.at(head).changed, m.lateBefore = s.marks.now, s.marks.now+1; logs {
+			l.add(head, someWrites)
 			m.lateChange = l.next.Load()
 		}
 	}
-	l.rowChanged = false
 }
 
 func (l *changeLog) add(row int, event record.Event) {

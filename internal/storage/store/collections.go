@@ -41,6 +41,7 @@ type members struct {
 	tip   uint64   // of a stream, when a Tidier last found no work in it
 	// lateChange ends the last change that noteLateRow logged. Until someone may have read that, it stands for further rows too.
 	lateChange uint64
+	lateBefore generation // the one after that of the last such row
 	loose      bool
 	*extras
 }

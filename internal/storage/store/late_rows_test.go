@@ -32,3 +32,23 @@ func TestARowThatComesBehindItsHeadIsAChangeOfItsKey(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchFindsAKeyWhoseRowHasComeBehindItsHead(t *testing.T) {
+	open, b := record.OpenOp(record.TypeHash, []byte("ward"), 1), record.NewBuilder(frontier.Dot{Origin: 1, Seq: 1})
+	op := record.Op{Key: record.AppendRowKey(nil, record.TypeHash, open.Key, "beds"), Value: []byte("1")}
+	row, _, _ := record.State{}.Apply(op, record.Write{Dot: b.Next()})
+	b.Add(op.Key, row, nil)
+	head, _ := record.State{}.WithRows(&open, row.Event().In(record.TypeHash), false, record.Write{Dot: b.Next()})
+	ofRow := b.Finish()
+	for _, origin := range []frontier.Origin{1, 2} { // the head has overtaken the row in its own log, or was carried in another
+		ahead := record.NewBuilder(frontier.Dot{Origin: origin, Seq: 2})
+		ahead.Add(open.Key, head, nil)
+		s, had := New(), frontier.Of(frontier.Range{Origin: origin, First: 2, Last: 2})
+		s.Apply(ahead.Finish())
+		s.Mark(had)
+		s.Apply(ofRow)
+		if got := changes(s, &Query{Listing: Changes, Match: glob.NewSet("*"), Limit: 100, At: Nowhere, Since: had}); len(got) != 1 {
+			t.Errorf("with the head from log %d, the search gives %v", origin, got)
+		}
+	}
+}

@@ -142,7 +142,7 @@ func (p *pager) offer(number int) *Entry {
 		return nil
 	}
 	state, _ := p.states.decode(&p.coder, rest)
-	if state.Within(p.Since) {
+	if state.Within(p.Since) && (!state.HasHead() || p.Since.Covers(state.Live())) { // its rows may be from earlier records
 		return nil
 	}
 	e := Entry{Key: split.append(make([]byte, 0, len(key))), Event: state.Event(), Type: state.Type(), Deadline: state.Deadline()}

@@ -328,9 +328,7 @@ func (t *states) note(row int, before, after record.State) {
 	if after.Forked() {
 		t.suspects.add(row)
 	}
-	if t.log.ring == nil {
-		return
-	} else if t.log.rowChanged = t.members.has(row); !t.log.rowChanged {
+	if t.log.rowChanged = t.members.has(row); t.log.ring != nil && !t.log.rowChanged {
 		t.log.note(row, before, after)
 	}
 }

@@ -18,6 +18,7 @@ type audience struct {
 type published struct {
 	to      pubsub.Topic
 	payload []byte
+	stamp   pubsub.Stamp
 }
 
 func (m *published) weight() int { return len(m.to.Name) + len(m.payload) + 100 }
@@ -33,8 +34,8 @@ type inbox struct {
 }
 
 // Deliver is the broker's. As in Redis, a subscriber that falls too far behind is cut off, so that it knows of its loss.
-func (s *Server) Deliver(to pubsub.Topic, patterns []string, payload []byte) {
-	a, m := &s.audience, &published{to, payload}
+func (s *Server) Deliver(to pubsub.Topic, patterns []string, payload []byte, stamp pubsub.Stamp) {
+	a, m := &s.audience, &published{to, payload, stamp}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	before := a.waiting

@@ -9,7 +9,7 @@ import (
 
 // Each goroutine that is ready to run stands ahead of the node's loop.
 func TestAMessageStartsFewGoroutinesForItsManySubscribers(t *testing.T) {
-	expectFewGoroutines(t, "alerts", func(f *fake) { f.server.Deliver(pubsub.Topic{Name: "alerts"}, nil, []byte("set")) })
+	expectFewGoroutines(t, "alerts", func(f *fake) { f.server.Deliver(pubsub.Topic{Name: "alerts"}, nil, []byte("set"), pubsub.Stamp{}) })
 }
 
 func TestAChangeStartsFewGoroutinesForItsManySubscribers(t *testing.T) {

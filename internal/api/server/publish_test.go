@@ -16,7 +16,7 @@ type heldBroker struct {
 
 func startWithBroker(t *testing.T) (*fake, *heldBroker) {
 	b := &heldBroker{calls: make(chan func(*pubsub.Broker), 8)}
-	b.Deliver = func(pubsub.Topic, []string, []byte) { b.delivered++ }
+	b.Deliver = func(pubsub.Topic, []string, []byte, pubsub.Stamp) { b.delivered++ }
 	b.Subscribe(pubsub.Topic{Name: "alerts"}, 1)
 	return startWithUsers(t, Config{Timeout: 300 * time.Millisecond, WithBroker: func(do func(*pubsub.Broker)) { b.calls <- do }}), b
 }
@@ -51,6 +51,32 @@ func (b *heldBroker) expectDelivered(t *testing.T, want int) {
 func (f *fake) doubtUsers() {
 	f.seeking.Store(true)
 	f.server.logins.settled.Store(false)
+}
+
+func TestANewSubscriptionGetsNoMessageFromBeforeIt(t *testing.T) {
+	for _, way := range []struct {
+		kind             pubsub.Kind
+		command, message string
+	}{
+		{pubsub.Channel, "subscribe", "[message alerts"}, {pubsub.Pattern, "psubscribe", "[pmessage alerts alerts"}, {pubsub.Shard, "ssubscribe", "[smessage alerts"},
+	} {
+		f, b := startWithBroker(t)
+		stamp := func() (s pubsub.Stamp) {
+			b.Ask(&pubsub.Question{Verb: pubsub.Totals, Deadline: time.Hour, Done: func(a *pubsub.Answer) { s = a.Stamp }})
+			b.run()
+			return s
+		}
+		c, before := f.dial(), stamp()
+		c.send(way.command + " alerts")
+		b.awaitCall(t)
+		b.awaitCall(t)
+		b.run()
+		c.expect("[" + way.command + " alerts :1]")
+		to := pubsub.Topic{Kind: channelKind(way.kind == pubsub.Shard), Name: "alerts"}
+		f.server.Deliver(to, []string{"alerts"}, []byte("old"), before)
+		f.server.Deliver(to, []string{"alerts"}, []byte("new"), stamp())
+		c.expect(way.message + " new]")
+	}
 }
 
 func TestAMessageThatIsRefusedForWantOfTheUsersIsNotDelivered(t *testing.T) {

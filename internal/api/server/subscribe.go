@@ -46,6 +46,7 @@ var (
 type subscriptions struct {
 	channels, patterns, shards map[string]bool
 
+	since    map[pubsub.Topic]pubsub.Stamp // of the answer that confirmed each
 	inbox    inbox
 	told     *question // ends once the island knows of the inbox's topics
 	bytes    int64
@@ -143,7 +144,8 @@ func (c *conn) renewInterest() {
 // subscribed holds k until no change or message after its reply can be missed.
 func (c *conn) subscribed(k *call) bool {
 	if c.subscriptions == nil {
-		c.listener = listener{watcher: c.server.hub.Notices(c.callCourier), subscriptions: &subscriptions{channels: map[string]bool{}, patterns: map[string]bool{}, shards: map[string]bool{}}}
+		c.listener = listener{watcher: c.server.hub.Notices(c.callCourier), subscriptions: &subscriptions{channels: map[string]bool{}, patterns: map[string]bool{}, shards: map[string]bool{},
+			since: map[pubsub.Topic]pubsub.Stamp{}}}
 		c.subscriptions.inbox.sock = c.sock
 	}
 	if !k.wanted {
@@ -240,10 +242,13 @@ func (c *conn) unsubscribe(args [][]byte) {
 // setSubscribed adds or removes one subscription, and confirms it.
 func (c *conn) setSubscribed(command []byte, name string, on bool) {
 	if s := c.subscriptions; s != nil && s.of(command)[name] != on {
-		size := subscriptionBytes(name)
+		size, t := subscriptionBytes(name), pubsub.Topic{Kind: topicKind(command), Name: name}
 		if s.of(command)[name] = true; !on {
 			delete(s.of(command), name)
+			delete(s.since, t)
 			size, s.narrowed = -size, true
+		} else if s.told != nil && s.told.answer != nil {
+			s.since[t] = s.told.answer.Stamp
 		}
 		s.bytes += size
 		c.server.subscribed.Add(size)
@@ -270,8 +275,8 @@ func (c *conn) sendPublished() bool {
 	case m == nil:
 		return false
 	case m.to.Kind == pubsub.Channel:
-		c.publish([]byte(m.to.Name), m.payload)
-	case c.subscriptions.shards[m.to.Name]:
+		c.publish([]byte(m.to.Name), m.payload, m.stamp)
+	case c.subscriptions.shards[m.to.Name] && !m.stamp.Before(c.subscriptions.since[m.to]):
 		c.message("smessage", []byte(m.to.Name), m.payload)
 	}
 	return true
@@ -291,20 +296,22 @@ func (c *conn) notify(u *watch.Update) {
 	event, classes := eventNames[kind], c.server.eventClasses()
 	if classes.allow(kind, 'K') {
 		c.scratch = append(append(c.scratch[:0], keyspaceChannel...), u.Key...)
-		c.publish(c.scratch, []byte(event))
+		c.publish(c.scratch, []byte(event), pubsub.Stamp{})
 	}
 	if classes.allow(kind, 'E') {
 		c.scratch = append(append(c.scratch[:0], keyeventChannel...), event...)
-		c.publish(c.scratch, u.Key)
+		c.publish(c.scratch, u.Key, pubsub.Stamp{})
 	}
 }
 
-func (c *conn) publish(channel, payload []byte) {
-	if c.subscriptions.channels[string(channel)] {
+// publish sends a message to the subscriptions that were confirmed before it was published. A node's own has the zero stamp.
+func (c *conn) publish(channel, payload []byte, stamp pubsub.Stamp) {
+	s := c.subscriptions
+	if s.channels[string(channel)] && !stamp.Before(s.since[pubsub.Topic{Name: string(channel)}]) {
 		c.message("message", channel, payload)
 	}
-	for pattern := range c.subscriptions.patterns {
-		if glob.Match(pattern, channel) {
+	for pattern := range s.patterns {
+		if glob.Match(pattern, channel) && !stamp.Before(s.since[pubsub.Topic{Kind: pubsub.Pattern, Name: pattern}]) {
 			c.patternMessage(pattern, channel, payload)
 		}
 	}

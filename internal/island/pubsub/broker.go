@@ -23,6 +23,7 @@ const (
 	sayAnswer
 	sayMessage
 	sayTaken // so many bytes of messages
+	sayStampedMessage
 )
 
 // topicsPerMessage keeps a list of the longest names within a link's limit.
@@ -33,6 +34,7 @@ type Links interface {
 	Send(peer string, class link.Class, msg []byte)
 	Queued(peer string, class link.Class) int
 	Unacked(peer string, class link.Class) int
+	Wire(peer string) uint8
 }
 
 // A Route is the node's way to its host.
@@ -40,6 +42,7 @@ type Route struct {
 	Open      bool   // there is a host, and a way to it
 	Parent    string // "" at the host
 	RoundTrip time.Duration
+	Epoch     uint64 // the number of the one that the node follows
 }
 
 // A Broker is one node's part. It does no I/O, and is not safe for concurrent use.
@@ -48,7 +51,7 @@ type Broker struct {
 	Links Links
 	Log   *slog.Logger
 	// Deliver gives a message to this node's own subscribers, which may keep it. patterns are the island's that match its channel.
-	Deliver func(to Topic, patterns []string, payload []byte)
+	Deliver func(to Topic, patterns []string, payload []byte, stamp Stamp)
 	// Busy reports that the node has much of what it was given still to send on. It may be nil.
 	Busy func() bool
 
@@ -58,9 +61,10 @@ type Broker struct {
 	peers    []*peer
 	untold   map[Topic]bool // the parent has yet to hear their counts
 	asking
-	budget    budget
-	published uint64
-	seen      map[uint64]uint64 // the last message, by its publisher's boot
+	budget              budget
+	published, answered uint64
+	lastStamp           Stamp             // of this node's messages
+	seen                map[uint64]uint64 // the last message, by its publisher's boot
 }
 
 // A peer is a neighbour that has had to do with messages.
@@ -159,7 +163,7 @@ func begin(what byte) []byte { return []byte{wire.KindPubSub, what} }
 // Message takes a whole message of KindPubSub, and keeps it.
 func (b *Broker) Message(now time.Duration, from string, msg []byte) error {
 	r, p := wire.NewReader(msg[1:]), b.peer(from)
-	switch r.Byte() {
+	switch what := r.Byte(); what {
 	case sayCounts:
 		for range r.Count() {
 			if t, count := readTopic(r), int(r.Uint()); r.Err() == nil {
@@ -176,8 +180,8 @@ func (b *Broker) Message(now time.Duration, from string, msg []byte) error {
 		if t, a := readTrip(r), readAnswer(r); r.Err() == nil {
 			b.passDown(now, t, a)
 		}
-	case sayMessage:
-		if m := readMessage(r); r.Err() == nil {
+	case sayMessage, sayStampedMessage:
+		if m := readMessage(r, what == sayStampedMessage); r.Err() == nil {
 			p.messages = append(p.messages, heldMessage{message: m, bytes: len(msg)})
 		}
 	case sayTaken:

@@ -28,8 +28,10 @@ type node struct {
 	route  Route
 	out    []packet
 	got    []string
-	parcel int  // bytes that wait ahead of its messages
-	stuck  bool // its messages do not leave
+	since  Stamp // of its subscription
+	old    bool  // it speaks the wire of release 0.4.0
+	parcel int   // bytes that wait ahead of its messages
+	stuck  bool  // its messages do not leave
 }
 
 type packet struct {
@@ -40,6 +42,13 @@ type packet struct {
 
 func (n *node) Send(to string, class link.Class, msg []byte) {
 	n.out = append(n.out, packet{to, class, msg})
+}
+
+func (n *node) Wire(id string) uint8 {
+	if i, _ := strconv.Atoi(id); n.old || n.island.nodes[i].old {
+		return stampedWire - 1
+	}
+	return stampedWire
 }
 
 // A stuck link is a long one: what it has yet to deliver is in the air, and not in its queue.
@@ -60,7 +69,11 @@ func newIsland(t *testing.T, parents ...string) *island {
 	for i, parent := range parents {
 		n := &node{island: is, id: fmt.Sprint(i), route: Route{Open: true, Parent: parent}}
 		n.Broker = Broker{Boot: uint64(i + 1), Links: n, Log: slog.New(slog.DiscardHandler),
-			Deliver: func(_ Topic, _ []string, payload []byte) { n.got = append(n.got, string(payload)) }}
+			Deliver: func(_ Topic, _ []string, payload []byte, stamp Stamp) {
+				if !stamp.Before(n.since) {
+					n.got = append(n.got, string(payload))
+				}
+			}}
 		is.nodes = append(is.nodes, n)
 	}
 	return is
@@ -116,7 +129,7 @@ func TestAMessageCrossesOnlyLinksThatLeadToASubscriber(t *testing.T) {
 	is.nodes[3].Subscribe(Topic{Channel, "near"}, 2)
 	is.nodes[5].Subscribe(Topic{Pattern, "f*"}, 1)
 	is.run(time.Second)
-	for channel, want := range map[string]string{"near": "2 map[1>3:19 2>1:19]", "far": "1 map[0>4:18 1>0:18 2>1:18 4>5:18]", "none": "0 map[]"} {
+	for channel, want := range map[string]string{"near": "2 map[1>3:29 2>1:29]", "far": "1 map[0>4:28 1>0:28 2>1:28 4>5:28]", "none": "0 map[]"} {
 		clear(is.carried)
 		count := is.nodes[2].publish(channel, "x")
 		is.run(time.Second)
@@ -218,4 +231,53 @@ func TestChangingTreesNeverRepeatOrReorder(t *testing.T) {
 			}
 		}
 	}
+}
+
+// resubscribe takes the place of a node's subscriber once the host has answered.
+func (n *node) resubscribe() {
+	n.Ask(&Question{Verb: Totals, Deadline: n.island.now + 2*time.Second, Done: func(a *Answer) { n.since = a.Stamp }})
+	n.island.run(time.Second)
+}
+
+func TestASubscriptionSkipsOnlyTheMessagesFromBeforeIt(t *testing.T) {
+	for _, c := range []struct {
+		name, want string
+		change     func(nodes []*node)
+	}{
+		{"one host", "[after]", func([]*node) {}},
+		{"a new host", "[after]", func(nodes []*node) {
+			nodes[0].route.Parent, nodes[1].route.Parent = "1", ""
+			for _, n := range nodes {
+				n.route.Epoch++
+			}
+		}},
+		{"a relay of the last release", "[before after]", nil},
+	} {
+		is := newIsland(t, "", "0", "1", "0")
+		publisher, relay, far := is.nodes[3], is.nodes[1], is.nodes[2]
+		relay.old, relay.stuck = c.change == nil, true
+		far.Subscribe(Topic{Name: "c"}, 1)
+		is.run(time.Second)
+		publisher.publish("c", "before")
+		if is.run(time.Second); c.change != nil {
+			c.change(is.nodes)
+		}
+		far.resubscribe()
+		publisher.publish("c", "after")
+		relay.stuck = false
+		is.run(time.Second)
+		expect(t, c.name, far.got, c.want)
+	}
+}
+
+func TestASubscriptionThatAPassingHostConfirmedHearsLaterEpochs(t *testing.T) {
+	is := newIsland(t, "", "0", "0")
+	is.nodes[0].route.Epoch = 9
+	is.nodes[2].Subscribe(Topic{Name: "c"}, 1)
+	is.nodes[2].resubscribe()
+	is.nodes[1].route, is.nodes[2].route = Route{Open: true, Epoch: 5}, Route{Open: true, Parent: "1", Epoch: 5}
+	is.run(time.Second)
+	is.nodes[1].publish("c", "later")
+	is.run(time.Second)
+	expect(t, "messages", is.nodes[2].got, "[later]")
 }

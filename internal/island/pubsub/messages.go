@@ -24,16 +24,25 @@ type message struct {
 	ups          uint64 // hops that it has yet to make towards the host
 	to           Topic
 	payload      []byte
+	stamp        Stamp
 }
 
-func (m message) encode() []byte {
-	msg := slices.Grow(begin(sayMessage), 32+len(m.to.Name)+len(m.payload))
+func (m message) encode(stamped bool) []byte {
+	msg := slices.Grow(begin(sayMessage), 48+len(m.to.Name)+len(m.payload))
+	if stamped {
+		msg[1] = sayStampedMessage
+		msg = m.stamp.append(msg)
+	}
 	msg = wire.AppendUint(wire.AppendUint(wire.AppendFixed(msg, m.boot), m.number), m.ups)
 	return append(m.to.append(msg), m.payload...)
 }
 
-func readMessage(r *wire.Reader) message {
-	return message{r.Fixed(), r.Uint(), r.Uint(), readTopic(r), r.Rest()}
+func readMessage(r *wire.Reader, stamped bool) message {
+	var stamp Stamp
+	if stamped {
+		stamp = readStamp(r)
+	}
+	return message{r.Fixed(), r.Uint(), r.Uint(), readTopic(r), r.Rest(), stamp}
 }
 
 // An outbox holds the messages for one link.
@@ -57,18 +66,18 @@ func (b *Broker) spread(m message, patterns []string, from *peer) {
 	b.seen[m.boot] = m.number
 	if n := b.receivers(&b.own, m.to, patterns); n > 0 {
 		b.budget.left -= receiverSteps * n
-		b.Deliver(m.to, patterns, m.payload)
+		b.Deliver(m.to, patterns, m.payload, m.stamp.in(b.route.Epoch))
 	}
 	if m.ups > 0 && b.route.Parent != "" {
 		m.ups--
-		b.enqueue(b.peer(b.route.Parent), m.encode())
+		b.enqueue(b.peer(b.route.Parent), m.encode(b.readsStamps(b.route.Parent)))
 	}
 	m.ups = 0
 	var msg []byte
 	for _, p := range b.peers {
 		if p != from && b.receivers(&p.below, m.to, patterns) > 0 {
-			if msg == nil {
-				msg = m.encode()
+			if stamped := b.readsStamps(p.id); msg == nil || stamped != (msg[1] == sayStampedMessage) {
+				msg = m.encode(stamped)
 			}
 			b.enqueue(p, msg)
 		}

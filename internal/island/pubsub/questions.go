@@ -48,6 +48,7 @@ type Question struct {
 type Answer struct {
 	Counts []uint64
 	Names  []string
+	Stamp  Stamp
 }
 
 // asking holds a node's own questions. They end in order, which keeps its messages in order.
@@ -92,7 +93,11 @@ func readQuestion(r *wire.Reader) question {
 }
 
 func readAnswer(r *wire.Reader) *Answer {
-	return &Answer{wire.ReadList(r, (*wire.Reader).Uint), wire.ReadList(r, (*wire.Reader).Text)}
+	a := &Answer{Counts: wire.ReadList(r, (*wire.Reader).Uint), Names: wire.ReadList(r, (*wire.Reader).Text)}
+	if r.Len() > 0 {
+		a.Stamp = readStamp(r)
+	}
+	return a
 }
 
 // Ask takes a question, which goes at the next Step.
@@ -172,7 +177,7 @@ func (b *Broker) endNext() bool {
 			return false
 		}
 		b.published++
-		b.spread(message{b.Boot, b.published, q.ups, to, q.Payload}, patterns, nil)
+		b.spread(message{b.Boot, b.published, q.ups, to, q.Payload, b.stampOwn(q.answer.Stamp)}, patterns, nil)
 	}
 	b.questions[0], b.questions, b.asked = nil, b.questions[1:], max(0, b.asked-1)
 	b.budget.left -= itemSteps
@@ -208,7 +213,10 @@ func (b *Broker) passDown(now time.Duration, t trip, a *Answer) {
 		next := t.path[last]
 		t.path = t.path[:last]
 		msg := wire.AppendList(t.append(begin(sayAnswer)), a.Counts, func(n uint64, b []byte) []byte { return wire.AppendUint(b, n) })
-		b.Links.Send(next, link.Write, wire.AppendList(msg, a.Names, appendText))
+		if msg = wire.AppendList(msg, a.Names, appendText); b.readsStamps(next) {
+			msg = a.Stamp.append(msg)
+		}
+		b.Links.Send(next, link.Write, msg)
 		return
 	}
 	if t.boot != b.Boot {
@@ -221,7 +229,8 @@ func (b *Broker) passDown(now time.Duration, t trip, a *Answer) {
 }
 
 func (b *Broker) answer(q question, s *search) *Answer {
-	a := new(Answer)
+	b.answered++
+	a := &Answer{Stamp: Stamp{b.route.Epoch, b.Boot, b.answered}}
 	switch q.verb {
 	case Publish:
 		a.Counts = []uint64{uint64(b.receivers(&b.all, q.topics[0], s.found))}

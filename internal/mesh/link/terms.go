@@ -48,6 +48,14 @@ func (e *Endpoint) turnsAway(now time.Duration, from netip.AddrPort, probe []byt
 	return refused
 }
 
+// Wire is that of a peer's Info, or 0 with no link.
+func (e *Endpoint) Wire(peer string) (version uint8) {
+	if l := e.byPeer[peer]; l != nil {
+		version, _ = e.terms.release.Wire(l.peer.release)
+	}
+	return version
+}
+
 // Require ends and refuses links with peers that cannot read a feature level.
 func (e *Endpoint) Require(now time.Duration, l level.Level) {
 	e.terms.level = l

@@ -29,7 +29,10 @@ func onceOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	if refusal != "" {
 		return nil, refusal
 	}
-	return record.Once(ops, args[1], inner), ""
+	guard := len(ops)
+	ops = record.Once(ops, args[1], inner)
+	ops[guard].AddMessages(messagesIn(cmd.parts))
+	return ops, ""
 }
 
 func outcomeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {

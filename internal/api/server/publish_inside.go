@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 	"atoll/internal/island/pubsub"
 )
@@ -78,6 +79,16 @@ func askers(parts []queued) (all []*queued) {
 		}
 	}
 	return all
+}
+
+// messagesIn encodes what some commands publish.
+func messagesIn(parts []queued) (b []byte) {
+	for _, q := range askers(parts) {
+		if what, _ := q.cmd.asks(q.args); what.Verb == pubsub.Publish && len(what.Topics) > 0 {
+			b = wire.AppendBytes(wire.AppendBytes(append(b, byte(what.Topics[0].Kind)), what.Topics[0].Name), what.Payload)
+		}
+	}
+	return b
 }
 
 // startMessages is startQuestion for a transaction that has no keys.

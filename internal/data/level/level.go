@@ -49,6 +49,7 @@ var (
 	Delays      = Feature{"keeping the host while a link is only delayed", 2}
 	Vouching    = Feature{"telling a restarted node that a split is real", 2}
 	NodeNames   = Feature{"the name of a restored conflict's node", 2}
+	IDMessages  = Feature{"telling an ID's command by its messages too", 2}
 	Rosters     = Feature{"asking for the rows of a collection in a merge", 2}
 )
 

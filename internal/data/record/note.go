@@ -246,5 +246,5 @@ func Once(to []Op, id []byte, ops []Op) []Op {
 		command = op.Append(command)
 	}
 	sum := sha256.Sum256(command)
-	return append(append(to, Op{Kind: Guard, Key: KeyOfID(id), Value: sum[:8], Delta: int64(len(ops))}), ops...)
+	return append(append(to, Op{Kind: Guard, Key: KeyOfID(id), Value: sum[:opsDigestBytes], Delta: int64(len(ops))}), ops...)
 }

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -104,7 +103,7 @@ func littersOf(notes []Note, hasCome func(*Note) bool) (all []litter) {
 		best, byKey := runs[0], map[string]int{}
 		runs = slices.DeleteFunc(runs, func(n *Note) bool {
 			// After its window an ID may stand for a new increment.
-			if !bytes.Equal(n.Command, best.Command) || max(n.Time-best.Time, best.Time-n.Time) >= KeepTime.Milliseconds() {
+			if !SameCommand(n.Command, best.Command) || max(n.Time-best.Time, best.Time-n.Time) >= KeepTime.Milliseconds() {
 				return false
 			}
 			for i := range n.Counts {

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -89,7 +88,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		v = s.admit(g.op, notes)
 	} else if !s.hasWriteOf(done) {
 		v = record.Unknown
-	} else if !bytes.Equal(done.Command, g.op.Value) {
+	} else if !record.SameCommand(done.Command, g.op.Value) {
 		v = record.OtherCommand
 	} else if v = record.Unanswered; len(done.Results) == len(steps) {
 		v, s.results = record.Repeated, append(s.results, done.Results...)

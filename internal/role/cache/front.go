@@ -234,6 +234,9 @@ func (f *Front) Write(now time.Duration, r *order.Request) {
 		r.Done(order.Outcome{Fate: order.Refused, Reason: order.Oversized})
 		return
 	}
+	if f.Level().Mesh < level.IDMessages.Level {
+		record.DropMessages(r.Ops)
+	}
 	if held := f.Replica.Held(); f.Direct() && len(f.waiting) == 0 && !f.holdWrites && held.Covers(r.Need) {
 		f.Requester.Submit(now, r)
 		return

@@ -140,39 +140,68 @@ func TestACarriedFileRaisesNoLevelOverOlderNodes(t *testing.T) {
 	})
 }
 
-// See journal/bugs/carried-file-split-an-upgrade.md.
-func TestOpenALinkFromASiteFoundedApartSplitsAMeshInItsUpgrade(t *testing.T) {
+// foundSiteAApart begins anew with the rest on this release, and site a on the next.
+func (b bench) foundSiteAApart() {
+	site, home := b.machines[:2], b.machines[2:]
+	b.Do("{do: split, sides: [[a], [rest]]}")
+	b.killAll(b.machines...)
+	for _, m := range b.machines {
+		m.Disk = memfs.New(b.rand.Uint64())
+	}
+	site[0].release, site[1].release = nextRelease, nextRelease
+	if err := errors.Join(home[0].found(), member.FoundAs(nextRelease, site[0].Disk, site[0].ID, secret)); err != nil {
+		b.t.Fatal(err)
+	}
+	b.startAll(scenario.DiskKept, b.machines...)
+	b.Run(10 * time.Second)
+}
+
+func (b bench) grantsOf(lock string, nodes ...string) (grants int) {
+	for _, node := range nodes {
+		if b.insist(node, record.Op{Kind: record.Set, Key: []byte(lock), Value: []byte(node), Cond: record.IfAbsent}).Status == record.Applied {
+			grants++
+		}
+	}
+	return grants
+}
+
+func TestALinkFromASiteFoundedApartSplitsNoMeshInItsUpgrade(t *testing.T) {
 	t.Parallel()
-	grantsOfALock := func(b bench, upgraded ...string) (grants int) {
-		site, home := b.machines[:2], b.machines[2:]
-		b.Do("{do: split, sides: [[a], [rest]]}")
-		b.killAll(b.machines...)
-		for _, m := range b.machines {
-			m.Disk = memfs.New(b.rand.Uint64())
-		}
-		site[0].release, site[1].release = nextRelease, nextRelease
-		if err := errors.Join(home[0].found(), member.FoundAs(nextRelease, site[0].Disk, site[0].ID, secret)); err != nil {
-			b.t.Fatal(err)
-		}
-		b.startAll(scenario.DiskKept, b.machines...)
-		b.Run(10 * time.Second)
-		b.install(nextRelease, upgraded...)
+	for _, linkedFirst := range []bool{false, true} {
+		unjudged(t, pairAndThree, idle(), func(b bench) {
+			if b.foundSiteAApart(); linkedFirst {
+				b.Do("{do: heal}")
+			}
+			b.install(nextRelease, "b-0")
+			b.Do("{do: heal}")
+			b.Run(20 * time.Second)
+			upgraded := b.Machine("b-0")
+			if grants := b.grantsOf("lock", "b-0", "b-2"); grants != 1 || !b.opensWithThisRelease(upgraded) {
+				b.t.Fatalf("%d nodes of one site granted a lock, or b-0 cannot go back", grants)
+			}
+			if !b.RunUntil(time.Minute, func() bool {
+				return strings.Contains(strings.Join(upgraded.Node.Describe(upgraded.Clock(), upgraded.wall()).Obstacles, ""), link.ErrUpgrading.Error())
+			}) {
+				b.t.Error("b-0 gives no cause")
+			}
+			b.install(nextRelease, "b-1", "b-2")
+			b.Run(20 * time.Second)
+			if grants := b.grantsOf("second", "a-0", "b-0", "b-2"); grants != 1 {
+				b.t.Errorf("after a whole upgrade, %d nodes granted a lock", grants)
+			}
+		})
+	}
+}
+
+// See journal/bugs/carried-file-split-an-upgrade.md.
+func TestOpenASiteFoundedApartHasItsOwnHostUntilAnUpgradeEnds(t *testing.T) {
+	t.Parallel()
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		b.foundSiteAApart()
+		b.install(nextRelease, "b-0")
 		b.Do("{do: heal}")
 		b.Run(20 * time.Second)
-		for _, node := range []string{"b-0", "b-2"} {
-			if b.insist(node, record.Op{Kind: record.Set, Key: []byte("lock"), Value: []byte(node), Cond: record.IfAbsent}).Status == record.Applied {
-				grants++
-			}
-		}
-		return grants
-	}
-	unjudged(t, pairAndThree, idle(), func(b bench) {
-		grants := grantsOfALock(b, "b-0")
-		b.expectFailure(grants == 2, "%d nodes of one site granted a lock", grants)
-	})
-	unjudged(t, pairAndThree, idle(), func(b bench) {
-		if grants := grantsOfALock(b, "b-0", "b-1", "b-2"); grants != 1 {
-			b.t.Errorf("after a whole upgrade, %d nodes granted a lock", grants)
-		}
+		grants := b.grantsOf("lock", "a-0", "b-2")
+		b.expectFailure(grants == 2, "%d linked sites granted a lock", grants)
 	})
 }

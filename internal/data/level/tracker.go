@@ -83,6 +83,9 @@ func (t *Tracker) Durable(s Saved) {
 	t.claim()
 }
 
+// MayBeOlder reports whether a node is not known to read a level that the mesh has yet to reach.
+func (t *Tracker) MayBeOlder(id string, l Level) bool { return t.claims[id].reads < l }
+
 // LinkUp tells a new neighbour all. It must come before any other message on the link.
 func (t *Tracker) LinkUp(peer string) { t.cfg.Send(peer, t.message(t.claims)) }
 

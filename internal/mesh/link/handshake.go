@@ -126,7 +126,7 @@ func (e *Endpoint) onHello(now time.Duration, from netip.AddrPort, packet []byte
 	greeting, _, _, err := state.ReadMessage(nil, message)
 	r = wire.NewReader(greeting)
 	dialler, ticket, rtt := e.readPeer(r, now), time.Duration(r.Uint()), time.Duration(min(r.Uint(), uint64(probeLife)))
-	if err != nil || r.Err() != nil || now-e.born-ticket > ticketLife || dialler.name == e.self.name {
+	if err != nil || r.Err() != nil || now-e.born-ticket > ticketLife || dialler.name == e.self.name || !e.admits(now, from, dialler) {
 		return
 	}
 	if w := e.pendingFrom(dialler.name); w != nil && w.session.remote == index {
@@ -175,7 +175,7 @@ func (e *Endpoint) onWelcome(now time.Duration, packet []byte) {
 	e.endAttempt(a.target.name)
 	r = wire.NewReader(payload)
 	responder, remote := e.readPeer(r, now), uint32(r.Uint())
-	if r.Done() != nil || responder.identity != a.target {
+	if r.Done() != nil || responder.identity != a.target || !e.admits(now, a.probe.addr, responder) {
 		return
 	}
 	l := newLink(e, now, responder, newSession(now, a.state, in, out, a.index, remote), a.probe.addr, a.rtt)

@@ -45,6 +45,7 @@ var (
 	ErrOutdated     = errors.New("this node's release is too old for the mesh's feature level; upgrade it, and keep its folder, whose data will then merge")
 	ErrPeerOutdated = errors.New("the peer's release is too old for the mesh's feature level; upgrade it")
 	ErrDuplicateID  = errors.New("another live process has this node's ID")
+	ErrUpgrading    = errors.New("the peer was founded apart, at a feature level that would cut off this mesh's older nodes; upgrade them")
 )
 
 // Config is all that an Endpoint needs from outside.
@@ -67,6 +68,8 @@ type Config struct {
 	Weight func() uint64
 	// Accepts, which may be nil, says whether a dial is still worth a handshake, once it has been answered.
 	Accepts func(now time.Duration, peer string, addr netip.AddrPort, rtt time.Duration) bool
+	// Admits, which may be nil, says whether a peer with a higher feature level than this node's may bring that.
+	Admits func(peer string, l level.Level) bool
 	// Probed, which may be nil, is told where each probe for this node came from. It must not call the Endpoint.
 	Probed func(now time.Duration, from netip.AddrPort)
 }

@@ -17,9 +17,10 @@ const (
 	causeOutdated
 	causePeerOutdated
 	causeDuplicate
+	causeUpgrading
 )
 
-var causes = [...]error{ErrVersion, ErrSecret, ErrOutdated, ErrPeerOutdated, ErrDuplicateID}
+var causes = [...]error{ErrVersion, ErrSecret, ErrOutdated, ErrPeerOutdated, ErrDuplicateID, ErrUpgrading}
 
 const (
 	refusalSize = prefixSize + 8 + 1

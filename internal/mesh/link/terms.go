@@ -48,6 +48,15 @@ func (e *Endpoint) turnsAway(now time.Duration, from netip.AddrPort, probe []byt
 	return refused
 }
 
+// admits is for the end of a handshake, since a probe does not name its sender.
+func (e *Endpoint) admits(now time.Duration, addr netip.AddrPort, p peer) bool {
+	if p.level <= e.terms.level || e.cfg.Admits == nil || e.cfg.Admits(p.id, p.level) {
+		return true
+	}
+	e.refused(now, addr, causeUpgrading)
+	return false
+}
+
 // Wire is that of a peer's Info, or 0 with no link.
 func (e *Endpoint) Wire(peer string) (version uint8) {
 	if l := e.byPeer[peer]; l != nil {

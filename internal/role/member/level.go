@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"atoll/internal/data/level"
@@ -55,6 +56,17 @@ func (n *Node) useLevel(now time.Duration, l level.Level) {
 	if l >= level.GuardedFiles.Level {
 		n.replica.UseNewestFormat()
 	}
+}
+
+// admitsLevel is false if a peer's higher level would cut older nodes out of this island. A stranger has never waited for them.
+// Nodes that are away do not count once this one has sought them, or a site that was written off could never return.
+func (n *Node) admitsLevel(peer string, l level.Level) bool {
+	if l <= n.Level().Bound || !n.standing.Member || slices.Contains(n.mesh.Names(), peer) {
+		return true
+	}
+	return !slices.ContainsFunc(n.mesh.Known(), func(id string) bool {
+		return n.levels.MayBeOlder(id, l) && (!n.seeking.over || n.view.Member(id) != nil)
+	})
 }
 
 func (n *Node) stepLevel(now time.Duration) {

@@ -199,8 +199,8 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.boot = n.rand.Uint64()
 	n.links = link.New(link.Config{ID: cfg.ID, Boot: n.boot, Mesh: MeshID(cfg.Secret), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		Release: cfg.release(), Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}, Weight: func() uint64 { return n.mesh.Weight() },
-		Borrows: cache.Borrows,
-		Probed:  func(now time.Duration, from netip.AddrPort) { n.mesh.Probed(now, from) },
+		Borrows: cache.Borrows, Admits: n.admitsLevel,
+		Probed: func(now time.Duration, from netip.AddrPort) { n.mesh.Probed(now, from) },
 		Accepts: func(now time.Duration, peer string, addr netip.AddrPort, rtt time.Duration) bool {
 			return n.mesh.Accepts(now, peer, addr, rtt)
 		}})

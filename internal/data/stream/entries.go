@@ -209,9 +209,9 @@ func (add *addition) run(s *stream) {
 		s.item(nullItem)
 		return
 	}
-	if !add.timed && !add.asked {
+	if !add.timed && !add.asked && !s.AppHasMore {
 		s.lacks(NoRows)
-	} else if !add.timed && add.rough { // which can be left to a later one
+	} else if !add.timed && (!add.asked || add.rough) { // a trim can be left to a later one, and the entry can wait; see waiting.go
 		s.lacks(UsefulRows)
 	}
 	newest, _ := s.newest()

@@ -4,6 +4,7 @@ import "slices"
 
 // A host takes an XADD while a merge has yet to bring the same app's earlier entries. It cannot name those, so it
 // puts the new one in a run that waits: no way leads there. Once it has the rest, it joins such runs after all others.
+// A split can end that wait too soon. So the host first tries to fetch what the app's node has, if that is little.
 
 // waitsMark ends the row of such a run. It needs feature level 2.
 const waitsMark = "waits"

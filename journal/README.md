@@ -441,7 +441,7 @@ By the name of the file.
 - [A merge's excuse for old answers had no end](bugs/merge-excuse-had-no-end.md)
 - [One host granted a lock that the other side had granted](bugs/merge-granted-a-lock-twice.md)
 - [A merge hid writes from a subscriber](bugs/merge-overtook-a-subscriber.md)
-- [Merged entries of a stream came with no event (open, seen once)](bugs/merged-entries-gave-no-event.md)
+- [Rows that a merge brought in a gap of the events gave none](bugs/merged-entries-gave-no-event.md)
 - [Members that a merge brought gave no event](bugs/merged-members-gave-no-event.md)
 - [A keeper's MGET read across a gap](bugs/mget-read-across-a-gap.md)
 - [MGET showed half an MSET in a merge, or for a whole split](bugs/mget-torn-in-a-merge-or-split.md)
@@ -482,6 +482,7 @@ By the name of the file.
 - [The last open seeds](bugs/open-seeds.md)
 - [The order of three islands' meetings decided which members lost (partly open)](bugs/order-of-meetings-decided-the-members.md)
 - [The order of merging decided an expiry](bugs/order-of-merging-decided-an-expiry.md)
+- [A transaction with other messages passed for a repeat](bugs/other-messages-passed-for-a-repeat.md)
 - [Other traffic's queue moved the host, and stopped every site](bugs/others-queue-moved-the-host.md)
 - [Outgrown hubs took the standby, and stopped new keys](bugs/outgrown-hubs.md)
 - [An outgrown keeper with only caches for neighbours served nothing](bugs/outgrown-keeper-among-caches.md)
@@ -597,7 +598,7 @@ By the name of the file.
 - [A scan listed the reserved key of a row](bugs/scan-listed-a-rows-key.md)
 - [A listing never ended when its pages went to different nodes](bugs/scan-never-ended.md)
 - [Many scans through a cache deposed its keepers](bugs/scans-deposed-keepers.md)
-- [What a script has shown in a merge can still go back (open)](bugs/script-goes-back-after-a-cut-merge.md)
+- [What a script had shown in a merge went back after a split (partly open)](bugs/script-goes-back-after-a-cut-merge.md)
 - [Scripts gave other numbers than Redis, or stopped halfway where it goes on](bugs/scripts-differed-from-lua.md)
 - [A script's own error passed for a refusal](bugs/scripts-error-passed-for-a-refusal.md)
 - [Scripts shared one TIME](bugs/scripts-shared-one-time.md)
@@ -661,7 +662,7 @@ By the name of the file.
 - [A stream was joined under a head that had expired](bugs/stream-was-joined-under-an-expired-head.md)
 - [A string's `DEL` beat later adds to a set](bugs/strings-del-beat-later-adds.md)
 - [A pipeline of subscriptions was answered late](bugs/subscribe-pipeline-late.md)
-- [A subscriber that changes nodes hears messages twice (open)](bugs/subscriber-hears-a-message-twice.md)
+- [A subscriber that changed nodes heard messages twice](bugs/subscriber-hears-a-message-twice.md)
 - [Subscribers missed events, and were not told](bugs/subscribers-not-told.md)
 - [A confirmed subscription heard nothing](bugs/subscription-after-a-refused-one.md)
 - [A new keeper froze at the end of its first parcel](bugs/survivors-held-the-loop.md)

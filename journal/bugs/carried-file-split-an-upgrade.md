@@ -12,4 +12,8 @@
 
 **Cost.** That site's writes wait for the upgrade.
 
-**Left.** A link from such a site does the same (`TestOpenALinkFromASiteFoundedApartSplitsAMeshInItsUpgrade`). Refusing it would leave two hosts too.
+**A link from such a site** did the same: the upgraded nodes rose, cut off the old ones of their own site, and could not go back. A node now refuses the handshake of a stranger with a higher level, while an older node is in its island. For its first 2 s, any older node that it knows counts. The status gives the cause. `TestALinkFromASiteFoundedApartSplitsNoMeshInItsUpgrade` failed without that.
+
+Counting absent nodes for good was rejected on paper. A site that was written off has no word of the others' releases, so it could never return through a gateway that it had not met.
+
+**Left.** The site that was founded apart keeps its own host until the upgrade ends (`TestOpenASiteFoundedApartHasItsOwnHostUntilAnUpgradeEnds`). No fix is possible: old nodes cannot read its records, and a link that is refused looks to each side like a split. Upgraded nodes that are cut off from every old one still join it.

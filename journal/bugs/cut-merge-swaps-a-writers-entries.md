@@ -1,12 +1,16 @@
 # A split that cuts a merge short can swap one writer's entries
 
-**Found by** a model-run tester of the core. 0.4.0 has it too. **It is open.**
+**Found by** a model-run tester of the core. 0.4.0 has it too. **It is open** if the far side's changes to the stream take over 4 KiB.
 
 **How it shows.** A far app adds entry 2 in a split, and 3 under the common host, before the merge has brought 2. A second split follows. The host's side reads 3, and gets 2 only at the next heal. In that next merge the writer's own group can get the newer entry first too, probably for the same reason.
 
 **Cause.** Entry 3 [waits](../decisions/streams.md) while 2 is on its way. Once 2 is out of reach, the host lets its readers go on.
 
-**Why no fix was built.** Let an app of the host's side add 4 after 3, before the cut. That side now has 3 and 4, and cannot get 2. Its reader can be given:
+**Fix for a short backlog.** If the app's node has rows that the host lacks, a plain `XADD` now waits briefly while the host fetches them, as a rough trim does. With up to 4 KiB of them, entry 2 is logged before 3, and a reader gets 1 to 5 in order after the cut. With 8 KiB it still gets 1, 3, 4, 5.
+
+**Cost.** The first such `XADD` to a stream took 90 ms in place of 30, over a link of 20 ms.
+
+**Why the rest stays.** Let an app of the host's side add 4 after 3, before the cut. That side now has 3 and 4, and cannot get 2. Its reader can be given:
 
 | Answer | What it breaks |
 |---|---|
@@ -17,4 +21,4 @@
 
 The only way round is never to save 3 before 2 has come, and the manual promises that `XADD` goes on in a merge. Today's answer loses nothing, and each reader still gets each entry once.
 
-**Test.** The open case `record/cut-merge-swaps-one-writers-entries`.
+**Tests.** `TestACutMergeSwapsNoEntriesOfAWriterWithAShortBacklog`, whose steps gave 1, 3, 4, 5 without the fix, and the case `record/cut-merge-swaps-one-writers-entries`. `TestOpenACutMergeSwapsTheEntriesOfAWriterWithALongBacklog` has the rest.

@@ -135,3 +135,37 @@ func TestNoCommandGoesBackOnAScriptAfterASplitHasCutItsMerge(t *testing.T) {
 		})
 	}
 }
+
+func TestARangeLacksNoEntryThatAGroupHasDeliveredInAMerge(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.runs("a-1", "XGROUP CREATE log crew 0 MKSTREAM")
+		b.inMidMerge(func() {
+			for _, op := range b.bulk("near", 3<<20) {
+				b.save("a-0", op)
+			}
+			b.runs("a-1", "XADD log * job urgent")
+		})
+		b.Run(2 * time.Second)
+		if got := b.runs("b-1", "XREADGROUP GROUP crew one STREAMS log >").Old; !strings.Contains(string(got), "urgent") {
+			b.t.Fatalf("the group delivered %q", got)
+		}
+		b.wantMembers("b-1", onLog("xrange", "log", "-", "+"), "refused")
+		b.cutMergeShort()
+		b.runs("b-1", "XADD log * job later")
+		if got := b.runs("b-1", "XREADGROUP GROUP crew one STREAMS log >").Old; !strings.Contains(string(got), "later") {
+			b.t.Errorf("after the split, the group delivered %q", got)
+		}
+	})
+}
+
+// See journal/bugs/script-goes-back-after-a-cut-merge.md.
+func TestOpenAKeeperThatCrashesAtOnceForgetsWhatAScriptHasShown(t *testing.T) {
+	onSeeds(t, slowMergeWithFarCache, withFarCache(), func(b bench) {
+		b.showInAMerge("b-1")
+		b.stopFor(b.Machine("b-1"), time.Second, true)
+		b.cutMergeShort()
+		b.Run(5 * time.Second)
+		o := b.runAll("b-1", "EVAL return(redis.call('SISMEMBER',KEYS[1],'2')) 1 crew")[0]
+		b.expectFailure(o.Fate == order.Saved && replyOf(o) == ":0\r\n", "a script missed a member that one had shown")
+	})
+}

@@ -11,7 +11,7 @@ import (
 )
 
 // onceOps reads ATOLL.ONCE, which makes a resent write count once. Writes have no ID unless the app gives one, since
-// each takes about 107 bytes on every keeper, and pipelined increments fell from over 116,000 a second to at most
+// each takes about 108 bytes on every keeper, and pipelined increments fell from over 116,000 a second to at most
 // 92,000. Use it for any write that may be resent and is not safe to repeat. See
 // journal/decisions/safe-retries.md.
 func onceOps(ops []record.Op, args [][]byte) ([]record.Op, string) {

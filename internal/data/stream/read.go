@@ -48,6 +48,12 @@ func IsRead(packed []byte) bool {
 	return len(args) > 0 && string(args[0]) == "xread"
 }
 
+// HasDelivered reports whether a packed command may have given entries in an encoded reply.
+func HasDelivered(packed, encoded []byte) bool {
+	args, reply := Unpack(packed), ReadReply(encoded)
+	return len(args) > 0 && len(reply.body) > 0 && slices.Contains([]string{"xreadgroup", "xclaim", "xautoclaim"}, strings.ToLower(string(args[0])))
+}
+
 // Check is a packed command that only refuses as Of would, if a stream lacks the group.
 func (r *Reading) Check() []byte { return Pack(checkCommand, r.group) }
 

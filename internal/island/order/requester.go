@@ -29,7 +29,7 @@ type RequesterConfig struct {
 	// SendUp sends msg towards the elected node.
 	SendUp func(now time.Duration, msg []byte)
 	// Saved, if set, hears of each request that is about to get that answer.
-	Saved func(ops []record.Op)
+	Saved func(ops []record.Op, results []record.Result)
 	// GoesBack, if set, reports whether a request needs more than the host holds and can ask for.
 	GoesBack func(ops []record.Op, hostHolds, coming frontier.Frontier) bool
 }
@@ -174,7 +174,7 @@ func (q *Requester) answerFrom(now time.Duration, c *call, o Outcome, batch fron
 		q.openBytes -= c.size
 		if q.allowances.add(c.Writer, -c.size); o.Fate == Saved {
 			if q.allowances.saved += c.size; q.Saved != nil {
-				q.Saved(c.Ops)
+				q.Saved(c.Ops, o.Results)
 			}
 		}
 		q.Floors.Note(c.cameAt, q.now, c.session(), c.Ops, o)

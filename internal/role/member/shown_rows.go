@@ -6,10 +6,11 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
 	"atoll/internal/island/order"
 )
 
-// In a merge, a script or a read in a transaction answers from the host's rows, which this copy may lack. Neither a later
+// In a merge, a script, a group or a read in a transaction answers from the host's rows, which this copy may lack. Neither a later
 // read here nor a later host may go back on that. The host logs what it has had to fetch or has popped, and the whole state of a string.
 
 const shownRowsGap = 100 * time.Millisecond
@@ -20,15 +21,17 @@ func showsRows(op *record.Op) bool {
 }
 
 // noteShownRows comes before the answer of each saved request.
-func (n *Node) noteShownRows(ops []record.Op) {
+func (n *Node) noteShownRows(ops []record.Op, results []record.Result) {
 	for i := range ops {
 		op := &ops[i]
-		if !showsRows(op) {
+		if !showsRows(op) && op.Kind != record.OnStream {
 			continue
 		}
 		ahead := n.barrier.Unmerged(n.replica.Held()).Intersect(n.barrier.HostHolds())
 		if len(ahead) == 0 {
 			return
+		} else if op.Kind == record.OnStream && (i >= len(results) || !stream.HasDelivered(op.Value, results[i].Old)) {
+			continue
 		}
 		if state := n.replica.Store().State(op.Key); state.HasHead() || !state.Written() {
 			coming, _ := n.lacks(op.Key, ahead)

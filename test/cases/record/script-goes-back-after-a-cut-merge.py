@@ -2,8 +2,8 @@
 
 Trigger: the host's side changes a field and adds an entry in a split. In the merge, an app of the other side reads both in
 scripts. Its next XLEN is lower. A second split then cuts the merge, and the same script gives the old field.
-Cause: the note of shown rows (internal/role/member/shown_rows.go) leaves streams out, and bars only plain reads on the keeper
-that made it. A command that runs at the next host is not held to it, nor is a cache that changes keepers.
+Cause: the note of shown rows (internal/role/member/shown_rows.go) left streams out, and barred only plain reads on the keeper
+that made it. A command that runs at the next host was not held to it, nor was a cache that changed keepers.
 The control has a link of 40 Mbit/s.
 """
 

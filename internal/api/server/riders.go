@@ -37,7 +37,7 @@ func (c *conn) ride() bool {
 		return false
 	}
 	q := &tx.commands[0]
-	if own := c.server.backend.Store(); c.mayOutrunNode(q) || own != nil && own.Shown().Bars(k.cmd.keysOf(k.args)) {
+	if own := c.server.backend.Store(); c.mayOutrunNode(q) || own != nil && own.Shown().Bars(k.cmd.keysOf(k.args), []*collection.Query{q.query}) {
 		return false
 	}
 	if fits, large := c.fitsAnAnswer(tx); !fits && (!c.mustRisk(k) || large && !c.picksLittle(q.query)) {

@@ -12,6 +12,8 @@
 
 **Cost.** That site's writes wait for the upgrade.
 
+**What that broke.** A model-run tester found that a site which was forgotten, so that the level could rise, refused every file after its own upgrade (`ops/upgraded-site-refuses-files-after-forget`). It had no word of the other nodes' releases. If a file's mesh has forgotten this node, the nodes that it still knows now count as upgraded. `TestASiteThatWasForgottenForTheLevelTakesFilesOnceItIsUpgraded` failed without that. It costs nothing.
+
 **A link from such a site** did the same: the upgraded nodes rose, cut off the old ones of their own site, and could not go back. A node now refuses the handshake of a stranger with a higher level, while an older node is in its island. For its first 2 s, any older node that it knows counts. The status gives the cause. `TestALinkFromASiteFoundedApartSplitsNoMeshInItsUpgrade` failed without that.
 
 Counting absent nodes for good was rejected on paper. A site that was written off has no word of the others' releases, so it could never return through a gateway that it had not met.

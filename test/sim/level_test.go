@@ -205,3 +205,24 @@ func TestOpenASiteFoundedApartHasItsOwnHostUntilAnUpgradeEnds(t *testing.T) {
 		b.expectFailure(grants == 2, "%d linked sites granted a lock", grants)
 	})
 }
+
+func TestASiteThatWasForgottenForTheLevelTakesFilesOnceItIsUpgraded(t *testing.T) {
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		b.Run(time.Second)
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.Run(5 * time.Second)
+		b.install(nextRelease, "b-0", "b-1", "b-2")
+		b.mustForget("b-1", false, "a-0", "a-1")
+		b.expectRefusal("", "b-0")
+		b.set("b-0", "beds", "12")
+		file := b.fileOf("b-0")
+		b.install(nextRelease, "a-0")
+		c := b.Machine("a-0").carryIn(file)
+		if b.Run(5 * time.Second); c.Err == nil || !strings.HasSuffix(c.Err.Error(), "these nodes: a-1") {
+			b.t.Errorf("beside an older node, the carry is at %+v", c.Carry)
+		}
+		b.install(nextRelease, "a-1")
+		b.bringIn("a-0", file)
+		b.expectAt("a", "beds", "12")
+	})
+}

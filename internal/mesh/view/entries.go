@@ -101,6 +101,17 @@ func (m *Mesh) ExportDirectory() []byte {
 // ImportDirectory joins a result of ExportDirectory, and passes its news on.
 func (m *Mesh) ImportDirectory(data []byte) error { return m.hearEntries(nil, wire.NewReader(data)) }
 
+// ForgottenIn says of each node in a result of ExportDirectory whether that island has forgotten it.
+func ForgottenIn(directory []byte) map[string]bool {
+	r, forgotten := wire.NewReader(directory), map[string]bool{}
+	for r.Text(); r.Len() > 0 && r.Err() == nil; {
+		if e := readEntry(r); r.Err() == nil {
+			forgotten[e.id] = e.tenure%2 == 1
+		}
+	}
+	return forgotten
+}
+
 func (d *directory) appendEntries(b []byte) []byte {
 	for _, n := range d.nodes {
 		if n.listed() {

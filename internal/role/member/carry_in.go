@@ -3,12 +3,14 @@ package member
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"atoll/internal/data/level"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/carry"
 	"atoll/internal/island/fresh"
+	"atoll/internal/mesh/view"
 )
 
 var errCarryDropped = errors.New("this node could not take in the file's records")
@@ -47,8 +49,8 @@ func (c *carryIn) admit(now time.Duration) error {
 	} else if len(needs) > 0 {
 		return nil
 	}
-	if own := n.Level(); m.Level > max(own.Mesh, own.Bound) && len(own.Older) > 0 { // the rise would cut those off
-		return fmt.Errorf("the file has feature level %d, and this mesh has %d; first upgrade or forget these nodes: %s", m.Level, own.Mesh, level.Some(own.Older))
+	if older := n.cutOffBy(m); len(older) > 0 {
+		return fmt.Errorf("the file has feature level %d, and this mesh has %d; first upgrade or forget these nodes: %s", m.Level, n.Level().Mesh, level.Some(older))
 	}
 	if err := n.room.gauge.MayTakeIn(n.replica.Store().Stats().Bytes, c.file.Growth()); err != nil {
 		return err
@@ -64,6 +66,20 @@ func (c *carryIn) admit(now time.Duration) error {
 	n.takeTokenNames(m.TokenNames)
 	n.metaCheckAt = now
 	return errors.Join(n.levels.Message(now, wire.NewReader(m.Levels)), n.mesh.ImportDirectory(m.Directory))
+}
+
+// cutOffBy lists the nodes that may be too old for a file's level. A mesh that has forgotten this node rose
+// without it, and waited for the others that it lists. A site that was founded apart has waited for none.
+func (n *Node) cutOffBy(m *carry.Manifest) []string {
+	own := n.Level()
+	if m.Level <= max(own.Mesh, own.Bound) {
+		return nil
+	}
+	forgotten := view.ForgottenIn(m.Directory)
+	return slices.DeleteFunc(slices.Clone(own.Older), func(id string) bool {
+		is, listed := forgotten[id]
+		return forgotten[n.cfg.ID] && listed && !is
+	})
 }
 
 // add gives the others time to hear what is coming. One that met the records first would refuse reads until it had them.

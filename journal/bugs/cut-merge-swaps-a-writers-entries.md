@@ -1,6 +1,6 @@
 # A split that cuts a merge short can swap one writer's entries
 
-**Found by** a model-run tester of the core. 0.4.0 has it too. **It is open** if the far side's changes to the stream take over 4 KiB.
+**Found by** a model-run tester of the core. 0.4.0 has it too. **It is partly open.**
 
 **How it shows.** A far app adds entry 2 in a split, and 3 under the common host, before the merge has brought 2. A second split follows. The host's side reads 3, and gets 2 only at the next heal. In that next merge the writer's own group can get the newer entry first too, probably for the same reason.
 
@@ -20,5 +20,7 @@
 | `STALE` | A cut-off site serves its own data |
 
 The only way round is never to save 3 before 2 has come, and the manual promises that `XADD` goes on in a merge. Today's answer loses nothing, and each reader still gets each entry once.
+
+**On the writer's own side.** A recorded run found a second form, in 5 of 20,538 checks. An entry of the merge follows the host's side's backlog, which the writer's side has yet to get. After the cut, that side's readers pass over it, and get the writer's next. The simulator gives 1, 3 with and without the fix above (`TestOpenACutMergeSwapsAWritersEntriesOnItsOwnSide`). No fix was built. Giving the entry would swap it with those that its island had saved before it, and holding back the next would stop the side's readers for the whole split.
 
 **Tests.** `TestACutMergeSwapsNoEntriesOfAWriterWithAShortBacklog`, whose steps gave 1, 3, 4, 5 without the fix, and the case `record/cut-merge-swaps-one-writers-entries`. `TestOpenACutMergeSwapsTheEntriesOfAWriterWithALongBacklog` has the rest.

@@ -18,13 +18,10 @@ func (b bench) orderAfterACutMerge(padding int) string {
 	b.stillMerging("a-1", "b-1")
 	b.cutMergeShort()
 	b.runs("a-1", "XADD log * n E5")
-	read := func() []string {
-		return regexp.MustCompile(`E\d`).FindAllString(b.members("a-1", onLog("xread", "streams", "log", "0")), -1)
-	}
-	inSplit := read()
+	inSplit := b.followed("a-1")
 	b.Do("{do: heal}")
-	if b.awaitMerge(); len(read()) != 5 {
-		b.t.Errorf("after the merge, the reader gets %v", read())
+	if b.awaitMerge(); len(b.followed("a-1")) != 5 {
+		b.t.Errorf("after the merge, the reader gets %v", b.followed("a-1"))
 	}
 	return fmt.Sprint(inSplit)
 }
@@ -45,4 +42,31 @@ func TestOpenACutMergeSwapsTheEntriesOfAWriterWithALongBacklog(t *testing.T) {
 			b.t.Errorf("the reader got %s", got)
 		}
 	})
+}
+
+// Here it is the host's side that has the backlog. Entry 2 follows that, so its own side cannot give it until the heal.
+func TestOpenACutMergeSwapsAWritersEntriesOnItsOwnSide(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.runs("b-1", "XADD log * n E1")
+		b.inMidMerge(func() {
+			for _, op := range b.bulk("near", 3<<20) {
+				b.save("a-0", op)
+			}
+			b.runs("a-1", "XADD log * n other")
+		})
+		b.runs("b-1", "XADD log * n E2")
+		b.cutMergeShort()
+		b.runs("b-1", "XADD log * n E3")
+		got := fmt.Sprint(b.followed("b-1"))
+		b.Do("{do: heal}")
+		if b.expectFailure(got == "[E1 E3]", "the reader got %s", got); got != "[E1 E3]" && got != "[E1 E2 E3]" {
+			b.t.Errorf("the reader got %s", got)
+		}
+	})
+}
+
+// followed lists the numbered entries that a reader gets from the start.
+func (b bench) followed(node string) []string {
+	return regexp.MustCompile(`E\d`).FindAllString(b.members(node, onLog("xread", "streams", "log", "0")), -1)
 }

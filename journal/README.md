@@ -712,6 +712,7 @@ By the name of the file.
 - [A voided restore let a stock overspend in the next split](bugs/voided-restore-let-a-stock-overspend.md)
 - [Fetches that waited for room slowed each other](bugs/waiting-fetches-slowed-each-other.md)
 - [Four waits behind red tests](bugs/waits-behind-red-tests.md)
+- [A watch is nearly 4 s behind before it ends (open)](bugs/watch-is-silent-behind-a-queue.md)
 - [`WATCH` missed a key that was made, deleted and freed](bugs/watch-missed-a-freed-key.md)
 - [A guarded DEL removed merged members that nobody had seen](bugs/watch-missed-merged-members.md)
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)

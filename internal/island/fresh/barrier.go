@@ -33,6 +33,7 @@ type Barrier struct {
 
 	reminders []reminder
 	carrying  frontier.Frontier // see Carry
+	carried   frontier.Frontier // that, of all members
 
 	opening, last *epoch.Opening
 	early         Proof             // the latest of another epoch, since proofs can overtake the opening

@@ -17,13 +17,13 @@ func (b *Barrier) Carry(records frontier.Frontier) bool {
 }
 
 // Carrying reports whether any member is taking in a file.
-func (b *Barrier) Carrying() bool {
+func (b *Barrier) Carrying() bool { return len(b.carried)+len(b.carrying) > 0 }
+
+func (b *Barrier) reviewCarried() {
+	b.carried = b.carrying
 	for _, p := range b.accounts.others {
-		if len(p.Carried) > 0 {
-			return true
-		}
+		b.carried = b.carried.Union(p.Carried)
 	}
-	return len(b.carrying) > 0
 }
 
 // expectCarried takes such records for those of a merge that a split has cut short: exempt, and waived until

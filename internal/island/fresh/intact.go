@@ -34,8 +34,8 @@ func (b *Barrier) SetUnaccounted(some bool) {
 	}
 }
 
-// parted reports whether the rest of a write may exist out of reach.
-func (b *Barrier) parted() bool { return !b.entire || b.unaccounted }
+// parted reports whether the rest of a write may exist out of reach. A copy shows part of a file long before it has its records.
+func (b *Barrier) parted() bool { return !b.entire || b.unaccounted || b.Carrying() }
 
 // noteHoles adds what the island has, and a copy may show later records without. A hole outlasts a split.
 func (l *Lease) noteHoles(b *Barrier, shown frontier.Frontier) {

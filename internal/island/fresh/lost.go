@@ -24,7 +24,7 @@ func (b *Barrier) reviewLosses() {
 	for _, p := range b.accounts.others {
 		b.losses.records = b.losses.records.Union(p.Lost)
 	}
-	b.losses.records = b.losses.records.Minus(b.reach) // a node that was written off may return
+	b.losses.records = b.losses.records.Minus(b.reach).Minus(b.carried) // a node that was written off may return, or its file
 }
 
 // NoteLacked takes the records that a copy's values rest on, and that it lacks. They exist by now or never will,

@@ -88,6 +88,7 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 		b.reach = b.reach.Union(records)
 	}
 	b.unname(b.Void())
+	b.reviewCarried()
 	b.reviewLosses()
 	b.backlog = b.named.Minus(b.opening.Own()).Intersect(b.reach)
 	b.missing, b.waived = redate(b.missing, b.named.Minus(b.reach), missingSince), nil

@@ -87,7 +87,7 @@ func (n *Node) stepFolders(now time.Duration) {
 		k.foldersIn, k.foldersAt = n.view, now
 		n.barrier.SetUnaccounted(len(n.mesh.Unaccounted()) > 0)
 		if n.whole() {
-			n.barrier.NoteLacked(now, n.replica.Store().Past().Minus(n.replica.Held()))
+			n.barrier.NoteLacked(now, n.replica.Store().Past().Minus(n.replica.Accepted()))
 		}
 	}
 }

@@ -44,10 +44,12 @@ func (s *sequencer) replaceable(st *step) (_ record.State, keepsRows bool) {
 	return s.living(st), false
 }
 
-// unseen is the records of a key's head whose rows a split keeps from the host, or nil. No write may erase those.
+// unseen is the records of a key's head whose rows a split or a write-off keeps from the host, or nil. No write may erase those.
 func (s *sequencer) unseen(key []byte, state record.State) *frontier.Frontier {
 	if state.HasHead() {
-		if _, away := s.lacked(key, new(state.Head())); len(away) > 0 {
+		head := state.Head()
+		_, away := s.lacked(key, &head)
+		if away = away.Union(s.forgone(key, &head)); len(away) > 0 {
 			return &away
 		}
 	}

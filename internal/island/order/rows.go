@@ -117,10 +117,13 @@ func (s *sequencer) closeRows() {
 	op.Absent, op.RestsOn, op.OnlyRemoves = s.absent(op, o.state), s.restsOn(op), !o.added
 	*op = op.Timed(s.clock)
 	next, hidden := o.state.WithRows(op, o.event.In(o.kind), empty || vacated, record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
-	if vacated {
+	if vacated || empty && s.mayRefill(op.Key, &o.head) {
 		next.Vacate()
 	}
-	s.add(op.Key, next, s.unaged(o.state, hidden))
+	if hidden = s.unaged(o.state, hidden); o.head.Vacated && o.head.Type != o.kind && s.unseen(op.Key, o.state) != nil {
+		hidden = append(hidden, o.state.Unvacated().Displaced(next)...) // so those rows are conflicts
+	}
+	s.add(op.Key, next, hidden)
 }
 
 // stepHead gives the open key another version, and changes nothing else.

@@ -72,6 +72,8 @@ type sequencer struct {
 	// Lacks gives those of some records that may have changed a key, and that the host is without: in the island, and out of it.
 	// It must be set if Scout is.
 	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
+	// Forgone, which may be nil, gives those that are out of the island or have been written off.
+	Forgone func(key []byte, records frontier.Frontier) frontier.Frontier
 	// Torn must be set before a request that reads several keys.
 	Torn Torn
 	// Warn, which may be nil, tells the neighbours that a long turn is coming.

@@ -43,6 +43,14 @@ func (s *sequencer) lackedOf(key []byte, records frontier.Frontier) (coming, awa
 	return s.Lacks(key, s.store.Needed(key, records).Minus(s.from(1)))
 }
 
+// forgone is the records that a head names, and that a write-off may have taken. No write waits for their rows, or erases them.
+func (s *sequencer) forgone(key []byte, head *record.Head) frontier.Frontier {
+	if s.Forgone == nil || s.from(1).Covers(head.Live) {
+		return nil
+	}
+	return s.Forgone(key, s.store.Needed(key, head.Live).Minus(s.from(1)))
+}
+
 // needWhole reports whether the host has all the rows of a key in some state. If not, the request waits for them, or is refused.
 func (s *sequencer) needWhole(key []byte, state record.State) bool {
 	if !state.HasHead() {
@@ -178,6 +186,9 @@ func (s *sequencer) logEmptied(st *step, state record.State) record.State {
 	open, w := record.OpenOp(state.Type(), st.op.Key, 0), s.write(st.writer)
 	open.Absent, w.Stamp = s.absent(&open, state), s.turns.under.LeastStamp(state)
 	next, hidden := state.WithRows(&open, record.WasDeleted.In(state.Type()), true, w)
+	if s.mayRefill(st.op.Key, new(state.Head())) {
+		next.Vacate()
+	}
 	s.add(st.op.Key, next, s.unaged(state, hidden))
 	return next
 }

@@ -33,3 +33,13 @@ func (n *Node) lacks(key []byte, records frontier.Frontier) (coming, away fronti
 	away = n.barrier.OutOfIsland(records)
 	return records.Minus(away), n.lease.Gate().Lacked(key, away, held)
 }
+
+// forgone gives those of some records that may have changed a key, and that no node in reach has. Nothing waits for
+// those that are lost, but a node that was written off may yet bring them, and so may its file.
+func (n *Node) forgone(key []byte, records frontier.Frontier) frontier.Frontier {
+	if records = records.Minus(n.replica.Held()); len(records) == 0 {
+		return nil
+	}
+	records = n.barrier.OutOfIsland(records).Union(records.Intersect(n.barrier.Lost()))
+	return n.scout.Lists().Touching(key, records.Minus(n.barrier.Void()))
+}

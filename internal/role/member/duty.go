@@ -54,6 +54,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 			OutOfIsland: func(f frontier.Frontier) frontier.Frontier { return n.barrier.OutOfIsland(f).Minus(n.replica.Held()) },
 			Foreign:     func(time.Duration) frontier.Frontier { return n.barrier.Exempt() }, SendDown: n.sendDown, Confirmed: n.prover(o)})
 		h.Stocks, h.Scripts, h.Lacks, h.Warn = stock.NewHost(stocking{n.Node, h}, o), n.env.Scripts, n.lacks, n.warnOfLongTurn
+		h.Forgone = n.forgone
 		h.Parting = n.lastParting
 		h.Roll, h.Scout, h.Torn, h.Level, n.duty = n.roll, n.scout, n.torn, n.Level().Mesh, h
 	}

@@ -5,8 +5,8 @@ Usage: FILE ATOLL_BINARY [--control]
 
 Promises: B5, O44, O48, A44 (a file is an ordinary merge, and a written-off node loses no write).
 Trigger: "atoll forget --lost" comes before the file. In the control the nodes are only forgotten.
-Cause, by reading: while the file is being joined, the store's past has records that it does not hold. With no node away, stepFolders
-and NoteLacked take those for lost. The host then finds heads with no rows, and tidies them away before the rows come.
+Cause: while the file was being joined, the store had heads of records that it did not hold. With no node away those passed for gone,
+so the host tidied the heads away before their rows came.
 """
 
 import os

@@ -16,6 +16,7 @@ type Rivals struct {
 	recounts
 	young, old map[uint64]lastWrites
 	forgotten  *forgotten
+	latest     time.Duration // of all those writes
 }
 
 // A Writer is a connection, and the machine that it comes from.
@@ -28,8 +29,9 @@ const (
 	counted = iota
 	deleted
 	set
-	timed // given a deadline, or rid of one
-	tried // written on a condition, or from what the host has read
+	timed     // given a deadline, or rid of one
+	tried     // written from what the host has read
+	rewritten // likewise, and any of its value or members may have been replaced or removed
 	kinds
 )
 
@@ -51,24 +53,34 @@ func kindOf(op *record.Op) int {
 		return timed
 	case record.Del:
 		if op.Cond == record.Derived || op.Cond == record.IfEqual || op.WantOld {
-			return tried
+			return rewritten
 		}
 		return deleted
-	case record.Append, record.SetRange, record.Copy, record.Read, record.Require,
-		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Gather, record.Declare, record.Script,
+	case record.SetRange, record.Copy, record.Gather, record.Declare:
+		return rewritten
+	case record.Append, record.Read, record.Require,
+		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Script,
 		record.AddEntry, record.OnStream:
 		return tried
 	}
 	if op.Kind == record.Set && (op.Cond != record.Always || op.WantOld) || op.Kind == record.SetScore && (op.Cond != record.Always || op.Delta != 0) {
-		return tried
+		return rewritten
 	}
 	return set
 }
 
+// onlyLooks reports whether an op leaves nothing that an earlier write could undo.
+func onlyLooks(op *record.Op) bool {
+	return op.Kind == record.Read || op.Kind == record.Select || op.Kind == record.Require || op.Kind == record.ListShares || op.Kind == record.Script
+}
+
 // Note takes writes that are starting, and that were sent by some time. It gives a number for Ended.
 func (r *Rivals) Note(w Writer, ops []record.Op, sentBy time.Duration) (number uint64) {
-	number = r.next
+	number, r.latest = r.next, max(r.latest, sentBy)
 	for i := range ops {
+		if onlyLooks(&ops[i]) {
+			continue
+		}
 		if r.young == nil || len(r.young) >= RivalKeys {
 			r.age()
 		}
@@ -97,7 +109,7 @@ func (r *Rivals) age() {
 	}
 	for key, writes := range r.old {
 		if _, renewed := r.young[key]; !renewed {
-			r.forgotten.add(key, max(writes[counted].at, writes[deleted].at, writes[set].at, writes[timed].at, writes[tried].at))
+			r.forgotten.add(key, max(writes[counted].at, writes[deleted].at, writes[set].at, writes[timed].at, writes[tried].at, writes[rewritten].at))
 		}
 	}
 	clear(r.old)

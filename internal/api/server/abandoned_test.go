@@ -66,7 +66,7 @@ func TestAWriteGoesBeneathADeadlineThatGotAhead(t *testing.T) {
 	var rivals guard.Rivals
 	expire := []record.Op{{Kind: record.Expire, Key: key, Timing: record.After, Delta: 1000}}
 	rivals.Ended(rivals.Note(guard.Writer{Conn: 1}, expire, time.Hour), expire, make([]record.Result, 1), false)
-	ahead, certainty := rivals.Recount(guard.Writer{Conn: 2}, &set, time.Minute)
+	ahead, certainty := rivals.Recount(guard.Writer{Conn: 2}, &set, time.Minute, time.Minute)
 	if certainty != guard.Sure {
 		t.Fatalf("its certainty is %v", certainty)
 	}
@@ -81,6 +81,7 @@ func TestAWriteGoesBeneathADeadlineThatGotAhead(t *testing.T) {
 func TestTheHostLearnsWhenADelayedWriteOfADepartedClientWasSent(t *testing.T) {
 	for _, gone := range []bool{false, true} {
 		f := start(t, Config{})
+		f.upgraded.Store(true)
 		f.stall()
 		c := f.dial()
 		before := f.MeshTime(f.Now())
@@ -96,9 +97,13 @@ func TestTheHostLearnsWhenADelayedWriteOfADepartedClientWasSent(t *testing.T) {
 		f.saveLocked(first)
 		f.mu.Unlock()
 		f.awaitOps(1)
-		since := f.takeWaiting().Ops[0].Turn.Since
+		op := f.takeWaiting().Ops[0]
+		since := op.Turn.Since
 		if gone && (since < before-briefBurst.Milliseconds() || since > after) || !gone && since != 0 {
 			t.Errorf("gone is %v, and a write from %d to %d counts as sent by %d", gone, before, after, since)
+		}
+		if kept := op.Spared.Since; gone && (kept == 0 || kept > after || op.Spared.OwnNodes) {
+			t.Errorf("a write from %d to %d keeps what it replaces by %+v", before, after, op.Spared)
 		}
 	}
 }

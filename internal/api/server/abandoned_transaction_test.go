@@ -60,10 +60,14 @@ func (f *fake) handedOver(t *testing.T, command, rival string, fate order.Fate, 
 		if rivalOps[0].Kind == record.Remove {
 			outcome.Results[0].Old = poppedJob
 		}
+		if rivalOps[0].Kind == record.Declare { // as the host answers
+			outcome.Results[0].Status = record.Skipped
+		}
 	}
 	inFlight := f.takeWaiting()
 	time.AfterFunc(20*time.Millisecond, func() { inFlight.Done(outcome) })
 	defer app.reply()
+	app.send("PING") // for a rival whose reply the fake leaves empty
 	served := make(chan struct{})
 	go func() { serve(); close(served) }()
 	for {

@@ -8,6 +8,7 @@ import (
 	"atoll/internal/api/guard"
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
 )
 
 // waves count the requests in flight, so that one can wait for those that started before it. The last takes new ones.
@@ -63,6 +64,11 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 	if f.sent.silence() >= briefBurst && !onMembers {
 		sentAfter = f.sent.by
 	}
+	for i := range ops {
+		if ops[i].Kind.ForStream() && c.undoesLater(f, &ops[i]) {
+			ops[i].Value, _ = stream.WithoutTrim(ops[i].Value)
+		}
+	}
 	var hidden []byte // a collection that a rival has replaced
 	for _, op := range ops {
 		moved = append(moved, len(kept))
@@ -71,7 +77,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		}
 		ahead, certainty := guard.Ahead{}, guard.Sure
 		if may, _ := c.overtaken(f, &op); may {
-			ahead, certainty = rivals.Recount(f.sent.Writer, &op, since)
+			ahead, certainty = rivals.Recount(f.sent.Writer, &op, since, f.sent.by)
 		}
 		if certainty == guard.Sure && ahead.Spares(&op) {
 			kept = append(kept, op)
@@ -84,7 +90,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		case hides && op.Kind == record.Declare: // a script cannot leave one key out
 			return nil
 		case op.Kind == record.Require, op.Kind == record.Declare, op.Kind == record.Remove && (op.Delta > 0 || op.Several):
-			return ops
+			return c.lastOrNone(f, ops)
 		case hides:
 			reordered = true
 		case rivals.Hides(f.sent.Writer, &op, since):
@@ -92,11 +98,11 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 				hidden, kept = op.Key, append(kept, op)
 			}
 		case op.Kind == record.Open, op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather, op.Kind.ForStream(): // a RENAME without it would lose the value
-			return ops
+			return c.lastOrNone(f, ops)
 		case certainty != guard.Sure && op.Kind.Counts() && len(ops) > 1: // the rival may have failed, or built on the old count
 			kept = append(kept, op)
 		default:
-			later, _ := rivals.Recount(f.sent.Writer, &op, sentAfter)
+			later, _ := rivals.Recount(f.sent.Writer, &op, sentAfter, f.sent.by)
 			beneath := ahead.Beneath(nil, op)
 			unsure, cut = unsure || later != ahead, cut || certainty != guard.Sure || beneath == nil
 			if reordered = true; certainty == guard.Sure {
@@ -105,7 +111,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		}
 	}
 	if (unsure || cut) && !erases && slices.ContainsFunc(kept, func(op record.Op) bool { return op.Kind.ChangesValue() && op.Kind != record.Open }) {
-		return ops
+		return c.lastOrNone(f, ops)
 	} else if cut {
 		return nil
 	}
@@ -123,6 +129,23 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		kept[0].Delta, kept[0].Cond = int64(len(kept)-1), record.Derived
 	}
 	return kept
+}
+
+// lastOrNone is for a command that cannot be put before its rivals. It comes last, unless that could leave no trace of one.
+func (c *conn) lastOrNone(f *flight, ops []record.Op) []record.Op {
+	if slices.ContainsFunc(ops, func(op record.Op) bool { return c.undoesLater(f, &op) }) {
+		return nil
+	}
+	return ops
+}
+
+// undoesLater reports whether op could undo a write that was surely sent after it, and is not known to have failed.
+func (c *conn) undoesLater(f *flight, op *record.Op) bool {
+	if !c.server.rivals.Undoes(f.sent.Writer, op, f.sent.by) {
+		return false
+	}
+	ahead, certainty := c.server.rivals.Recount(f.sent.Writer, op, f.sent.by, f.sent.by)
+	return certainty != guard.Sure || ahead != guard.Ahead{}
 }
 
 // erasesRival reports whether a command's op, if it came last, could undo a SET or DEL and leave no conflict.

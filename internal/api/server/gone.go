@@ -147,7 +147,7 @@ func (c *conn) handOver(f *flight) bool {
 // After a silence that is likely, if the client has hung up: the network may have held both the write and the close.
 func (c *conn) overtaken(f *flight, op *record.Op) (may, likely bool) {
 	may = c.server.rivals.Latest(f.sent.Writer, op) > max(0, f.sent.quietSince)
-	return may, may && f.sent.silence() >= guard.LeastResend
+	return may || c.server.rivals.Undoes(f.sent.Writer, op, f.sent.by), may && f.sent.silence() >= guard.LeastResend
 }
 
 // settle takes from a request what its client's leaving has made wrong. It reports false while it cannot tell.
@@ -203,7 +203,7 @@ func (c *conn) settle(f *flight) bool {
 func (c *conn) awaitsRivals(f *flight) (pending, changed bool) {
 	for i := range f.request.Ops {
 		if may, _ := c.overtaken(f, &f.request.Ops[i]); may {
-			ahead, certainty := c.server.rivals.Recount(f.sent.Writer, &f.request.Ops[i], f.sent.quietSince)
+			ahead, certainty := c.server.rivals.Recount(f.sent.Writer, &f.request.Ops[i], f.sent.quietSince, f.sent.by)
 			pending, changed = pending || certainty == guard.Pending, changed || certainty != guard.Sure || ahead != guard.Ahead{}
 		}
 	}

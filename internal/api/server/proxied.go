@@ -42,18 +42,20 @@ func (c *conn) spared(f *flight) record.Spared {
 	return record.Spared{Since: c.server.backend.MeshTime(since), OwnNodes: own}
 }
 
-// heldSince is the earliest that the app can have made its next write, if a proxy has held this one, or else 0.
+// heldSince is the earliest that the app can have made its next write, if a proxy or its node has held this one, or else 0.
 // own reports that none of the connection's earlier requests is as late.
 func (c *conn) heldSince(f *flight) (since time.Duration, own bool) {
 	silent := f.sent.silence() >= briefBurst
 	if silent {
 		since, own = f.sent.quietSince+briefBurst, f.sent.first
+	} else if f.gone { // that write may be on another node
+		since = c.sentBy(f)
 	}
 	for i := 0; i < len(f.request.Ops) && (f.contested || f.sent.opening); i++ {
 		// A proxy may connect only once it passes the write on. A rival that has closed too is rather the last of a series of scripts.
 		rival, at := c.server.rivals.Last(f.sent.Writer, &f.request.Ops[i])
 		meanwhile, justBefore := at > f.sent.quietSince, f.sent.opening && at > f.sent.by-c.server.hold
-		if at != 0 && (meanwhile && silent || (meanwhile || justBefore) && c.server.isOpen(rival)) {
+		if at != 0 && (at > f.sent.by || meanwhile && silent || (meanwhile || justBefore) && c.server.isOpen(rival)) {
 			since, own = min(cmp.Or(since, at), at-briefBurst), true // the host's clock may be a little behind
 		}
 	}

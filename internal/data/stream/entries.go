@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
@@ -114,6 +115,29 @@ func readTrim(a *arguments, other func() bool) (t trim) {
 	a.require(t.asked || a.name == "xadd", "ERR syntax error, XTRIM must be called with a trimming strategy")
 	a.require(t.rough || !limited, "ERR syntax error, LIMIT cannot be used without the special ~ option")
 	return t
+}
+
+// WithoutTrim gives a packed command that does the same but trims nothing, and whether that is another.
+func WithoutTrim(packed []byte) (_ []byte, trims bool) {
+	args := Unpack(packed)
+	if len(args) < 2 {
+		return packed, false
+	}
+	a := &arguments{rest: args[2:], name: strings.ToLower(string(args[0]))}
+	switch a.name {
+	case "xtrim":
+		none := Pack(args[0], args[1], []byte("minid"), []byte("0"))
+		return none, !bytes.Equal(none, packed)
+	case "xadd":
+		if add := readAdd(a); add.asked {
+			idAndFields := args[len(args)-len(Unpack(add.fields))-1:]
+			if args = args[:2:2]; !add.creates {
+				args = append(args, []byte("nomkstream"))
+			}
+			return Pack(append(args, idAndFields...)...), true
+		}
+	}
+	return packed, false
 }
 
 func (t *trim) run(s *stream) (removed int) {

@@ -70,3 +70,45 @@ func TestABusyHealthyConnectionKeepsLittleAndSeldomAsksTheKernel(t *testing.T) {
 		t.Errorf("it left %v, %v and %v", r.trails, r.abandoned, r.peaks.owed)
 	}
 }
+
+func TestABusyConnectionKeepsAllOfAnUnfinishedPipeline(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		increments  int
+		gap         time.Duration
+		least, most int
+	}{
+		{"a round trip for each", 12, 100 * time.Millisecond, 12, 12},
+		{"a long wait for each", 3, 700 * time.Millisecond, 3, 3},
+		{"a stream that never runs dry", 600, 10 * time.Millisecond, 20, 40},
+	} {
+		var pulse Pulse
+		r, sock, now := NewResends(&pulse), new(soundSocket), time.Hour
+		trail := r.Follow(sock, 1)
+		count := func(increments int, gap time.Duration, finishes bool) {
+			first := trail.parsed + 1
+			for range increments {
+				trail.Add([][]byte{[]byte("incr"), []byte("a")}, now)
+			}
+			if !finishes {
+				trail.Add([][]byte{[]byte("incr"), []byte("last")}, now)
+			}
+			for i := range increments {
+				trail.Start(first+int64(i), now, nil)
+				trail.Answered(first + int64(i))
+				sock.sent += 4
+				trail.Sent(sock.sent, !finishes, now)
+				for end := now + gap; now < end; now += 10 * time.Millisecond {
+					pulse.Beat(now)
+					r.Tick(now)
+				}
+			}
+		}
+		for range 500 {
+			count(1, 10*time.Millisecond, true)
+		}
+		if count(c.increments, c.gap, false); len(trail.digests) < c.least || len(trail.digests) > c.most {
+			t.Errorf("%s: it keeps %d increments, want %d to %d", c.name, len(trail.digests), c.least, c.most)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ type Trail struct {
 	held                      []uint64      // the same, while they wait to be judged
 	askedAt                   time.Duration // of the first that is unanswered
 	heldAt, addedAt           time.Duration
+	owingSince                time.Duration // when it first sent replies and owed more, or 0
 	patientAt                 time.Duration // a wait that found no resend is not repeated until then
 	expected                  []uint64      // the rest of a resend
 	expectedUntil             time.Duration
@@ -74,6 +76,12 @@ type Trail struct {
 type reply struct {
 	upTo, end int64 // increments, and bytes
 	at        time.Duration
+	midway    bool // the rest of its pipeline was still owed
+}
+
+// pastFor reports whether the reply's whole pipeline has been answered for so long. A resend would start with its first increment.
+func (r reply) pastFor(wait, now time.Duration) bool {
+	return now-r.at > wait && (!r.midway || now-r.at > longestPipeline)
 }
 
 // Follow gives the trail of a connection from a machine.
@@ -209,11 +217,14 @@ func (t *Trail) Sent(bytes int64, owesMore bool, now time.Duration) {
 	if t.replied == t.answered || owesMore && t.answered == t.parsed {
 		return
 	}
-	t.replied = t.answered
+	if t.replied, t.owingSince = t.answered, cmp.Or(t.owingSince, now); !owesMore {
+		t.owingSince = 0
+	}
+	midway := owesMore && now-t.owingSince < longestPipeline // any longer, and it is a stream
 	t.all.mu.Lock()
 	defer t.all.mu.Unlock()
 	if len(t.digests) > 0 {
-		t.replies = append(t.replies, reply{min(t.replied, t.started), bytes, now})
+		t.replies = append(t.replies, reply{min(t.replied, t.started), bytes, now, midway})
 	} else { // all were refused
 		t.unstarted = slices.Delete(t.unstarted, 0, max(0, len(t.unstarted)-int(t.parsed-t.replied)))
 		t.started = max(t.started, t.replied)
@@ -262,14 +273,16 @@ func (r *Resends) tidy(t *Trail, now time.Duration) {
 		r.check(t, now)
 	}
 	if _, suspect = r.suspects[t]; !suspect && t.verified > 0 {
-		if t.acked == t.started && now-t.replies[t.verified-1].at > leastTimeout {
+		if t.acked == t.started && t.replies[t.verified-1].pastFor(leastTimeout, now) {
 			r.forget(t)
 			return
 		}
 		t.endless = t.endless || now-t.replies[0].at > longestPipeline
 		old := 0
-		for t.endless && old < t.verified-1 && now-t.replies[old].at > unreadFor {
-			old++
+		for i := 0; t.endless && i < t.verified-1 && now-t.replies[i].at > unreadFor; i++ {
+			if t.replies[i].pastFor(unreadFor, now) {
+				old = i + 1
+			}
 		}
 		if old > 0 {
 			t.digests = t.digests[max(0, len(t.digests)-int(t.started-t.replies[old-1].upTo)):]

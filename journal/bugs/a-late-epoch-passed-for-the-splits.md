@@ -15,3 +15,5 @@ They stay exempt, so no write or election waits. The gate refuses the keys that 
 **Cost.** In such a merge, reads of all keys that the other side has changed are refused until they come, and all reads until their list has come.
 
 **Left, by reading.** An epoch that is seen within those 2 s keeps its excuse, even if its host goes on saving after them. That takes views that differ for the whole time.
+
+`absences.wentOn` has since come to cover an epoch that is kept open, too.

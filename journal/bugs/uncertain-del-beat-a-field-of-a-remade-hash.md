@@ -10,6 +10,6 @@
 
 **Test.** `TestAWriteAfterADoubtMergesWithOthersAsUsual`.
 
-**Left.** The new head does not say when the delete was. So the field also survives another app's later `DEL`, if the hash is made again before the merge, as in 0.4.0.
+**Left.** The new head does not say when the delete was. So the field also survives another app's later `DEL`, if the hash is made again before the merge, as in 0.4.0 (`TestOpenAFieldSetAfterADoubtOutlastsAnotherAppsLaterDelete`).
 
 **Cost.** A larger pin. Not measured.

@@ -14,5 +14,5 @@
 
 **Left.** That test still excuses two sets of pairs. These options were weighed on paper, and none was built.
 
-- An uncertain write that makes a collection beats a later increment of the missing key, which goes to the history. Pinning that counter would also outrank the session's uncertain `SET`, on which it must count. The Go client and scripts do not tell the two apart.
+- An uncertain write that makes a collection beat a later increment of the missing key, which went to the history. The test no longer excuses that. Pinning that counter would also outrank the session's uncertain `SET`, on which it must count. The Go client and scripts do not tell the two apart.
 - Sixteen pairs on a consumer group. Most end as if the two had run in their order, but the second had answered otherwise. A consumer also outlives a later `DELCONSUMER`. Pinning its row would leave the other island's deliveries with no consumer. Refusing the command would last for as long as a node is off, which is when consumers are removed.

@@ -77,3 +77,18 @@ func TestOpenARenewalAfterAScriptBeatsAnotherAppsDeleteThroughItsNode(t *testing
 	}
 	t.Log("expected failure: the later DEL has lost")
 }
+
+// An expected failure: see journal/bugs/uncertain-del-beat-a-field-of-a-remade-hash.md.
+func TestOpenAFieldSetAfterADoubtOutlastsAnotherAppsLaterDelete(t *testing.T) {
+	got := newPairs(t, "HSET k a 1").play("DEL k", "HSET k b 2", byNode, func(p *pairs, saver order.Site, first []record.Op) order.Site {
+		other := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first)
+		for i, command := range []string{"HSET k c 3", "DEL k", "HSET k d 4"} {
+			other.Run(secondAt+3000+int64(i), otherNode, opsOf(t, command))
+		}
+		return p.merge(saver, other)
+	})
+	if got.String() != `map[k hash "b":"2" 1 k hash "d":"4" 1]` {
+		t.Fatalf("got %v, which is not the expected failure", got)
+	}
+	t.Log("expected failure: b should be a conflict")
+}

@@ -12,8 +12,6 @@
 
 **A loss that this caused.** At first a far node counted the coming round trip as time spent, so reads rode at once. The write behind one then left before its app's close was seen, and replaced that app's next value on another node, 5 times of 5 (`sessions/closed-pipeline-replaces-other-nodes`). Only time that has passed now counts (`TestAWriteBehindAReadIsNotSentBeforeItsPipelineHasWaited`). An app that closes later than that has the risk of any write that is on its way.
 
-**On a cache, no read of unknown size rode** (`commands-run/cache-refuses-a-pipeline-that-reads-its-hash`). Its replies are fetched, and took a path on which none was counted. They now count. The answer is right for the same reason as on a keeper, and [none rides in a merge](pipelined-read-went-back-in-a-merge.md).
-
 **A read was judged by the wrong size.** A model-run tester of clients found both ways.
 
 - A read behind a `STORE`, `COPY`, `RENAME` or script went by its key's size from before, rode, and was refused as too large (`commands-run/riding-read-of-a-stored-set-is-refused`). Behind such a write no size now counts as known (`TestAReadOfWhatItsPipelineBuildsWaitsItsTurn`).

@@ -20,7 +20,7 @@ def test(world: World, control: bool) -> tuple[bool, str]:
     a, b, c = map(mesh.app, "abc")
     sleep(3)  # The feature level rises.
     for attempt in range(7):
-        keys = [f"calls:{attempt}:{i}" for i in range(5)]
+        keys = [f"calls:{attempt}:{i}" for i in range(40)]
         for key in keys:
             a("INCR", key)
         mesh.arrange("abc")

@@ -33,6 +33,19 @@ func (a *base) freedDelete() frontier.Dot {
 	return a.dot
 }
 
+// AsItCame gives a state with just the write of such a loser. It is zero for any other loser.
+func (a Sibling) AsItCame() State {
+	if !a.lostToFreed() {
+		return State{}
+	}
+	a.loss = loss{}
+	return State{[]frontier.Dot{a.Dot}, []Sibling{a}}
+}
+
+func (a *Sibling) lostToFreed() bool {
+	return a.loss.cause == outranked && a.loss.dot == a.base.freedDelete()
+}
+
 // Unseen is s as if some of its writes had yet to come. A write on top of it does not replace those.
 func (s State) Unseen(writes []Sibling) State {
 	if len(writes) == 0 {
@@ -59,7 +72,7 @@ func (s State) without(losers []Sibling) State { return s.WithoutSiblings(among(
 func (s State) Rescue(loser Sibling, dot frontier.Dot) (next State, hidden []Sibling) {
 	hidden = []Sibling{loser}
 	for _, a := range s.siblings {
-		if loser.loss.cause == outranked && loser.loss.dot == loser.base.freedDelete() && a.base.compare(&loser.base) == 0 {
+		if loser.lostToFreed() && a.base.compare(&loser.base) == 0 {
 			hidden = append(hidden, a.Clone().losing(&base{dot: loser.loss.dot, stamp: loser.loss.stamp}, outranked))
 		}
 	}

@@ -54,3 +54,23 @@ func TestACopyWithPartOfTheFloorTakesOldValues(t *testing.T) {
 		t.Error("the value has gone to the history")
 	}
 }
+
+// The first store to join such a write may be lost before any record has archived it.
+func TestAWriteThatLostToAFreedDeleteIsPassedOn(t *testing.T) {
+	first, second, third, forgotten := newTwin(1), newTwin(2), newTwin(3), newTwin(4)
+	key := []byte("session:0")
+	forgotten.write(record.Op{Key: key, Value: []byte("far")}, 1000)
+	first.freeMany(10, 2000)
+	second.fetch(t, first)
+	third.fetch(t, first)
+	first.fetch(t, forgotten)
+	second.fetch(t, first)
+	third.fetch(t, second)
+	third.fetch(t, first)
+	for i, n := range []*twin{first, second, third} {
+		info := n.freeing.Inspect(key)
+		if info.Exists || len(info.Conflicts) != 1 || string(info.Conflicts[0].Value) != "far" || n.freeing.OrphanCount() != 1 {
+			t.Errorf("store %d has %+v", i, info)
+		}
+	}
+}

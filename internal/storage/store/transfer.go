@@ -57,6 +57,11 @@ func (s *Store) export(have frontier.Frontier, since generation, withSealed bool
 			return err
 		}
 	}
+	if withSealed {
+		if err := x.outlivedWrites(); err != nil {
+			return err
+		}
+	}
 	if err := x.changedRows(rows, since, visit); err != nil || x.out.empty() {
 		return err
 	}
@@ -70,6 +75,22 @@ type export struct {
 	cells, losers record.Coder
 	key           []byte
 	out           chunkWriter
+}
+
+// outlivedWrites passes on the writes that this store took out of their states as they came, until a record has archived them.
+// They go before those states, so that the receiver finds them lost too, and they are not on one disk only.
+func (x *export) outlivedWrites() error {
+	stripe, t := x.store.mu.read(), &x.store.history.orphans
+	keys := slices.Clone(t.keys)
+	stripe.RUnlock()
+	return x.pass(len(keys), func(i int) bool {
+		for _, loser := range t.byKey[keys[i]] {
+			if state := loser.AsItCame(); !state.Within(x.have) {
+				x.out.add(record.Entry{Key: []byte(keys[i]), State: state})
+			}
+		}
+		return true
+	})
 }
 
 // pass calls visit for 0 to n-1, in short turns. visit reports whether it had work to do.

@@ -8,6 +8,8 @@
 
 **Fix for a short backlog.** If the app's node has rows that the host lacks, a plain `XADD` now waits briefly while the host fetches them, as a rough trim does. With up to 4 KiB of them, entry 2 is logged before 3, and a reader gets 1 to 5 in order after the cut. With 8 KiB it still gets 1, 3, 4, 5.
 
+**What that broke.** A request with `XADD`s to 200 such streams waited for one fetch after another, and was refused after 1 s. A request now waits for optional rows only while it has 0.5 s left (`TestAnXAddThatWaitsForItsWritersEntriesIsNotRefused`). `TestAReaderGetsOneWritersEntriesInOrderThroughMerges` has no queue, so it dropped the `XADD` that waited. It now runs that once more, as a host does.
+
 **Cost.** The first such `XADD` to a stream took 90 ms in place of 30, over a link of 20 ms.
 
 **Why the rest stays.** Let an app of the host's side add 4 after 3, before the cut. That side now has 3 and 4, and cannot get 2. Its reader can be given:

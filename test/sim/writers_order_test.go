@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"atoll/internal/island/order"
 )
 
 // orderAfterACutMerge gives what a reader of the host's side gets. A far app has added 1, then 2 and some padding in a split, and 3 in the merge.
@@ -69,4 +71,30 @@ func TestOpenACutMergeSwapsAWritersEntriesOnItsOwnSide(t *testing.T) {
 // followed lists the numbered entries that a reader gets from the start.
 func (b bench) followed(node string) []string {
 	return regexp.MustCompile(`E\d`).FindAllString(b.members(node, onLog("xread", "streams", "log", "0")), -1)
+}
+
+// Their fetches take more than the link has room for. All are in one request, as from a pipeline.
+func TestAnXAddThatWaitsForItsWritersEntriesIsNotRefused(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		const streams = 200
+		b.Run(5 * time.Second)
+		var adds []string
+		for i := range streams {
+			adds = append(adds, fmt.Sprintf("XADD log%d * pad %s", i, strings.Repeat("x", 3000)))
+		}
+		b.inMidMerge(func() {
+			for _, add := range adds {
+				b.runs("b-1", add)
+			}
+		})
+		for i := range adds {
+			adds[i] = fmt.Sprintf("XADD log%d * n 2", i)
+		}
+		for _, o := range b.runAll("b-1", strings.Join(adds, ";")) {
+			if o.Fate != order.Saved {
+				b.t.Fatal(o.Reason)
+			}
+		}
+		b.stillMerging("a-1", "b-1")
+	})
 }

@@ -53,7 +53,9 @@ func TestAReaderGetsOneWritersEntriesInOrderThroughMerges(t *testing.T) {
 					follow(1, far)
 				default:
 					added++
-					at.write("XADD k * n %d", added)
+					if at.write("XADD k * n %d", added); at.veto == unfetched { // as a host's queue would, though the fetch never ends
+						at.write("XADD k * n %d", added)
+					}
 				}
 			}
 		}

@@ -21,6 +21,7 @@ const (
 
 // waiters has the requests that wait at the host for a key's state or a long script's turn, and those behind them in their lanes. All others pass them.
 type waiters struct {
+	pressed   bool      // the one that is being run has too little time left to wait for what it can do without
 	all       []*waiter // oldest first, and some that have ended
 	ready     []*waiter // to be run or refused
 	steps     int       // of those that have not ended
@@ -250,7 +251,10 @@ func (s *sequencer) orderReady() {
 		}
 		s.prefetch()
 	}
-	if w := s.waiters.ready[0]; w.refusal != nil {
+	w := s.waiters.ready[0]
+	s.waiters.pressed = s.now >= w.until-stateWait/2
+	defer func() { s.waiters.pressed = false }()
+	if w.refusal != nil {
 		s.refuse(w.steps, w.ticket, w.seq, *w.refusal)
 	} else if !s.answer(w.steps, w.ticket, w.seq) {
 		if s.postponed() {

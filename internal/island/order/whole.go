@@ -76,6 +76,9 @@ func (s *sequencer) mayRead(key []byte, state record.State, head *record.Head) b
 
 // preferWhole is for a command that must go on in a merge, and does better with all the rows. It waits for them only briefly, and not behind other fetches.
 func (s *sequencer) preferWhole(key []byte, state record.State) {
+	if s.waiters.pressed || s.waiters.steps+len(s.request) > maxWaitingSteps { // a wait would end in a refusal
+		return
+	}
 	if f := s.fetches.byKey[string(key)]; f == nil && len(s.fetches.asking) > fetchWindow/briefFetch || f != nil && f.done && !f.All {
 		return
 	}

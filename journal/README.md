@@ -244,6 +244,7 @@ By the name of the file.
 - [A cancelled or held-up write replaced its app's next](bugs/cancelled-write-ran-late.md)
 - [A carried file split a mesh in the middle of its upgrade](bugs/carried-file-split-an-upgrade.md)
 - [A carried member was lost at its second expiry](bugs/carried-member-was-lost-at-its-second-expiry.md)
+- [A carried member was lost if it expired at home while its file was packed](bugs/carried-member-was-lost-while-its-file-was-packed.md)
 - [Carried values vanished behind a slow clock](bugs/carried-values-vanished-behind-a-slow-clock.md)
 - [A category brought back a revoked `FLUSHDB`](bugs/category-brought-back-flush.md)
 - [After a gap, a changed stream gave no event](bugs/changed-stream-gave-no-event.md)
@@ -303,6 +304,9 @@ By the name of the file.
 - [An expired hash refused a write](bugs/expired-hash-refused-a-write.md)
 - [Expired hashes kept an empty store full](bugs/expired-hashes-kept-an-empty-store-full.md)
 - [An expired member became a conflict at its key's next `DEL` (partly open)](bugs/expired-member-became-a-rival.md)
+- [Old and new nodes listed different conflicts (partly open)](bugs/old-and-new-nodes-listed-different-conflicts.md)
+- [A carried file made conflicts of expired fields, and their keys were not listed](bugs/carried-conflicts-were-not-listed.md)
+- [A member under an empty head left the conflicts until it was archived](bugs/stray-member-was-not-listed.md)
 - [Expired members became conflicts with no split](bugs/expired-members-became-conflicts.md)
 - [An export held half an MSET](bugs/export-half-mset.md)
 - [A failed trim of the history kept the disks full](bugs/failed-history-trim-filled-the-disks.md)

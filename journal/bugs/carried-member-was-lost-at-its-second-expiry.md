@@ -12,4 +12,4 @@
 
 **Cost.** It needs feature level 2. A file waits for one write, or up to 2 s with no host. A member that keeps expiring takes up to two more rows for each file, until the floor passes them.
 
-**Left.** One member would have to expire and be written twice while a file is being packed, and yet be in the file with a deadline that lasts until it arrives (`TestOpenAMemberThatExpiresTwiceWhileAFileIsPackedLosesItsRenewal`).
+**Left** was [a member that keeps expiring while the file is packed](carried-member-was-lost-while-its-file-was-packed.md).

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,4 +38,87 @@ func TestAMemberThatAFileTookAwayOutlastsItsExpiryAtHome(t *testing.T) {
 			})
 		})
 	}
+}
+
+// If packing is slow, each member is replaced again before the host hears that the file is done.
+func TestAMemberThatKeepsExpiringWhileAFileIsPackedOutlastsThat(t *testing.T) {
+	t.Parallel()
+	mesh := strings.Replace(twoTrios, "links:", `  - {name: c, nodes: 1, ram_gib: [4], lan: {rtt: 1ms, mbit: 100}}
+links:
+  - {name: ac, between: [a, c], kind: tunnel, rtt: 300ms, mbit: 30}`, 1)
+	teams := []string{"red", "green", "blue", "gold"}
+	for name, c := range map[string]struct{ lag, hostStopsAt time.Duration }{"quick": {}, "slow": {lag: 6 * time.Second}, "new host": {3 * time.Second, 2 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, mesh, idle(), func(b bench) {
+				b.cutOffB()
+				b.Machine("c-0").bulkLag = c.lag
+				if c.hostStopsAt != 0 {
+					b.After(c.hostStopsAt, func() { b.Kill(b.Machine("a-0"), false) })
+				}
+				maker := b.Machine("c-0").carryOut()
+				for n := 0; maker.file() == nil; n++ {
+					if maker.Carry != nil && maker.Err != nil {
+						b.t.Fatal(maker.Err)
+					}
+					team := teams[n%len(teams)]
+					b.send("a-1", expireIn(team, ms))
+					b.Run(20 * ms)
+					b.send("a-1", memberOps(record.TypeHash, team, record.Op{}, "lead", fmt.Sprint(n, "."))...)
+					b.Run(40 * ms)
+				}
+				b.Machine("c-0").bulkLag = 0
+				b.bringIn("b-1", maker.file())
+				carried := map[string]string{}
+				for _, team := range teams {
+					if got := b.contents(b.Machine("b-1"), team); !strings.HasPrefix(got, "missing") {
+						carried[team] = got
+						b.save("b-1", expireIn(team, time.Hour))
+					}
+				}
+				b.bringIn("a-1", b.fileOf("b-1"))
+				b.Run(3 * time.Second)
+				for team, renewed := range carried {
+					if got := b.contents(b.Machine("a-1"), team); !strings.Contains(got, renewed) {
+						b.t.Errorf("%s was renewed, and the key has %q", renewed, got)
+					}
+				}
+				if len(carried) == 0 {
+					b.t.Error("the file has no hash")
+				}
+			})
+		})
+	}
+}
+
+// The host ends the hashes again as their heads come, before it has all the file's records.
+func TestAFilesFieldsOfHashesThatHaveExpiredAreNoConflicts(t *testing.T) {
+	onSeeds(t, twoTrios, idle(), func(b bench) {
+		const hashes = 300
+		each := func(node string, ops func(key []byte) []record.Op) {
+			var all []record.Op
+			for i := range hashes {
+				all = append(all, ops(fmt.Append(nil, "ward", i))...)
+			}
+			b.save(node, all...)
+		}
+		put := func(field string) func([]byte) []record.Op {
+			return func(key []byte) []record.Op {
+				return []record.Op{record.OpenOp(record.TypeHash, key, 1), {Key: record.AppendRowKey(nil, record.TypeHash, key, field)}}
+			}
+		}
+		each("a-1", put("beds"))
+		b.Run(time.Second)
+		b.cutOffB()
+		each("b-1", put("cots"))
+		file := b.fileOf("b-1")
+		each("a-1", func(key []byte) []record.Op { return []record.Op{expireIn(string(key), 100*ms)} })
+		b.Run(time.Second)
+		b.bringIn("a-0", file)
+		b.Run(3 * time.Second)
+		for i := range hashes {
+			if got := b.contents(b.Machine("a-1"), fmt.Sprint("ward", i)); got != "missing" {
+				b.t.Fatalf("hash %d has %q", i, got)
+			}
+		}
+	})
 }

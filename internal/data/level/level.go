@@ -50,6 +50,7 @@ var (
 	Vouching    = Feature{"telling a restarted node that a split is real", 2}
 	NodeNames   = Feature{"the name of a restored conflict's node", 2}
 	IDMessages  = Feature{"telling an ID's command by its messages too", 2}
+	Listings    = Feature{"listing conflicts otherwise than release 0.4.0", 2}
 	Rosters     = Feature{"asking for the rows of a collection in a merge", 2}
 )
 

@@ -113,6 +113,8 @@ type Head struct {
 	Vacated bool
 	// Leaves says that a chore may leave its own log's siblings; see chore.go. Only a host sets it.
 	Leaves bool
+	// MixesEnds says that a row's deleted and expired writes are rivals, as below feature level 2. A string does not show its level.
+	MixesEnds bool
 
 	seen, deleted, expired   frontier.Frontier
 	predating, lapsed, apart frontier.Frontier
@@ -126,6 +128,7 @@ func (s State) Head() Head {
 	e := s.extentOf(winner)
 	h := Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired, deletedAt: e.deletedAt}
 	h.revives, h.predating, h.lapsed, h.apart, h.retyped = e.revives, e.predating, e.lapsed, e.apart, winner.base.pinned().retyped
+	h.MixesEnds = h.Type != TypeString && !e.upgraded && !e.revives
 	h.Vacated = !h.Exists && s.Vacated()
 	h.Contested = h.LeastStamp(h.Type) != 0 || slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })
 	return h
@@ -153,6 +156,16 @@ func (h Head) WithoutStrays() *Head {
 	return &h
 }
 
+// Strands reports whether h is empty, and shows such a write of a row.
+func (h *Head) Strands(t Type, row State) bool {
+	if h.Exists || h.Vacated || !row.Forked() || h.Lacks(row) {
+		return false
+	}
+	_, shows := h.Shown(t, row).Value(nil)
+	_, wins := row.Value(nil)
+	return shows && !wins
+}
+
 // Revives reports whether h may show rows that an earlier head hid.
 func (h *Head) Revives(earlier *Head) bool {
 	return len(h.Live.Minus(earlier.Live).Intersect(earlier.seen)) > 0 || h.LeastStamp(h.Type) < earlier.LeastStamp(h.Type)
@@ -164,7 +177,7 @@ func (h *Head) MayUnlist(earlier *Head) bool {
 		return !was.Covers(is) && len(is.Minus(was).Minus(earlier.Live).Intersect(earlier.seen)) > 0
 	}
 	return gainsHidden(h.deleted, earlier.deleted) || gainsHidden(h.expired, earlier.expired) ||
-		h.deletedAt < earlier.deletedAt || !h.lapsed.Covers(earlier.lapsed) || !earlier.apart.Covers(h.apart)
+		h.deletedAt < earlier.deletedAt || !h.lapsed.Covers(earlier.lapsed) || !earlier.apart.Covers(h.apart) || earlier.MixesEnds && !h.MixesEnds
 }
 
 // Cleared reports whether the key is known to have been deleted, or to have expired.

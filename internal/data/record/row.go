@@ -194,7 +194,7 @@ const (
 )
 
 func (h *Head) endOf(write frontier.Dot) int {
-	if h.deleted.Has(write) {
+	if h.MixesEnds || h.deleted.Has(write) {
 		return byDelete
 	} else if h.apart.Has(write) {
 		return byEarlierDeadline

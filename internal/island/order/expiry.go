@@ -21,7 +21,9 @@ func (s *sequencer) living(st *step) record.State {
 	s.turns.inherit(st.op.Key, state)
 	s.clock.Revives = s.Level >= level.Revival.Level
 	clock := s.clock
-	clock.Unseen = s.unseen(st.op.Key, state)
+	if clock.Unseen = s.unseen(st.op.Key, state); clock.Unseen != nil && s.Carried != nil { // those are coming, as in a merge by a link
+		*clock.Unseen = clock.Unseen.Minus(s.Carried())
+	}
 	next, hidden := state.Without(s.store.Horizon()).End(clock, s.builder.Next())
 	s.add(st.op.Key, next, hidden)
 	return next

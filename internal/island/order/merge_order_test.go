@@ -6,9 +6,22 @@ import (
 	"testing"
 )
 
-// inEveryOrder gives the different writes that can be shown once three sites have met, each tidying in between.
-func inEveryOrder(t *testing.T, story string) (all []writeSet) {
-	const tidyingBetween = "; X parts; X meets Y; X tidies; X meets Z; X rejoins; X tidies"
+// Three sites meet, and tidy in between. The first two know that the third is away, or have forgotten it, or have never heard of it.
+const (
+	thirdAway    = "; X parts; X meets Y; X tidies; X meets Z; X rejoins; X tidies"
+	thirdUnknown = "; X meets Y; X tidies; X meets Z; X tidies"
+)
+
+// inEveryOrder gives the different writes that can be shown once the sites have met in some ways.
+func inEveryOrder(t *testing.T, story string, ways ...string) (all []writeSet) {
+	for _, way := range ways {
+		all = append(all, inOrdersOf(t, story, way)...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+func inOrdersOf(t *testing.T, story, tidyingBetween string) (all []writeSet) {
 	for _, order := range []string{"abc", "acb", "bac", "bca", "cab", "cba"} {
 		meetings := strings.NewReplacer("X", order[:1], "Y", order[1:2], "Z", order[2:]).Replace(tidyingBetween)
 		x, problem := tell(strings.Split(story+meetings, ";"))
@@ -18,15 +31,14 @@ func inEveryOrder(t *testing.T, story string) (all []writeSet) {
 		shown, _ := x.sites[order[:1]].shown()
 		all = append(all, shown)
 	}
-	slices.Sort(all)
-	return slices.Compact(all)
+	return all
 }
 
 // Site c has saved the write that was uncertain.
 func TestADeleteBeatsItsUncertainWriteThoughAThirdSiteHasMadeTheKeyAnew(t *testing.T) {
 	for _, kind := range []string{"hash", "set", "zset", "stream"} {
 		story := strings.ReplaceAll("a put T f; c put T g; a DEL?; a waits 9; b put T h", " T", " "+kind)
-		if got := inEveryOrder(t, story); !slices.Equal(got, []writeSet{4}) {
+		if got := inEveryOrder(t, story, thirdAway, thirdUnknown); !slices.Equal(got, []writeSet{4}) {
 			t.Errorf("the %s shows %v, want 4", kind, got)
 		}
 	}
@@ -40,13 +52,33 @@ func TestTheOrderOfMeetingsDecidesNoMembersLoss(t *testing.T) {
 		"a put hash g; b put hash f; c meets a; a DEL; c put hash f; b DEL":                 0,
 		"c put zset h; b put set h; a put set g; c meets b; b EXPIRE 3; b waits 9; b reads": 4,
 		// A head loses, and the write that has replaced it wins.
-		"c put stream; b settles; b put stream; a DEL?; c put stream":           2 + 4,
-		"b put stream; a put zset f; b DEL; c meets b; b put zset g":            2 + 4,
-		"a put set h; b put stream; c put set g; c meets a; c put set h":        8 + 4 + 1,
 		"b put set f; a DEL?; b put set h; a meets b; b put set g; a put set g": 2 + 4 + 8,
 	} {
-		if got := inEveryOrder(t, story); !slices.Equal(got, []writeSet{want}) {
+		if got := inEveryOrder(t, story, thirdAway, thirdUnknown); !slices.Equal(got, []writeSet{want}) {
 			t.Errorf("%s gives %v, want %d", story, got, want)
+		}
+	}
+}
+
+// A head loses, and the write that has replaced it wins. Two sites that miss no other archive its members meanwhile.
+var undoneLosses = map[string]struct{ want, orElse writeSet }{
+	"c put stream; b settles; b put stream; a DEL?; c put stream":    {2 + 4, 4},
+	"b put stream; a put zset f; b DEL; c meets b; b put zset g":     {2 + 4, 4},
+	"a put set h; b put stream; c put set g; c meets a; c put set h": {8 + 4 + 1, 8 + 4},
+}
+
+func TestMembersThatHaveLostWaitForASiteThatIsAway(t *testing.T) {
+	for story, c := range undoneLosses {
+		if got := inEveryOrder(t, story, thirdAway); !slices.Equal(got, []writeSet{c.want}) {
+			t.Errorf("%s gives %v, want %d", story, got, c.want)
+		}
+	}
+}
+
+func TestOpenTheOrderOfMeetingsWithAnUnknownSiteDecidesWhichMembersLose(t *testing.T) {
+	for story, c := range undoneLosses {
+		if got := inEveryOrder(t, story, thirdUnknown); !slices.Equal(got, []writeSet{c.orElse, c.want}) {
+			t.Errorf("%s gives %v: if that is one result, %s", story, got, ifMended)
 		}
 	}
 }
@@ -58,7 +90,7 @@ func TestOpenAKeyThatEndsBetweenTwoMeetingsKeepsOtherMembers(t *testing.T) {
 		"b put hash g; c put hash g; a meets c; a DEL; c remove hash g":                                                                               {0, 1},
 		"a put zset f; b put zset f; a meets b; b EXPIRE 15; b meets a; a add zset g; c meets b; b add zset g; a waits 20; a reads; b reads; c reads": {0, 14},
 	} {
-		if got := inEveryOrder(t, story); !slices.Equal(got, want) {
+		if got := inEveryOrder(t, story, thirdAway); !slices.Equal(got, want) {
 			t.Errorf("%s gives %v: if that is one result, %s", story, got, ifMended)
 		}
 	}

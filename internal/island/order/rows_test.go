@@ -115,8 +115,8 @@ func randomWrite(r *rand.Rand, types []record.Type, value string) []record.Op {
 // Three sites write one key, and merge in pairs. Then their batches must give one result in any order, and however often each comes.
 func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{2227, 9288, 20409} // a replaced member came back and went again; a new hash had an old field; an empty set came back
-	const doubting = 1 << 32             // from this seed on, each DEL follows an uncertain write
+	seeds := []uint64{2227, 9288, 20409, 26382} // a replaced member came back and went again; a new hash had an old field; an empty set came back; a stray was not listed
+	const doubting = 1 << 32                    // from this seed on, each DEL follows an uncertain write
 	for seed := range *histories {
 		if seeds = append(seeds, seed); seed < *histories/3 {
 			seeds = append(seeds, doubting+seed)

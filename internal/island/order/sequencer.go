@@ -38,6 +38,7 @@ type sequencer struct {
 	fetches fetches
 
 	carriedOut uint64 // changes with each file that is made; see shelve
+	packsUntil int64  // by the clock, a file may yet be packed
 
 	streamEnds   map[string]*streamEnd
 	streamGrowth int // see weighRow
@@ -65,6 +66,8 @@ type sequencer struct {
 	Level level.Level
 	// Parting, which may be nil, gives 0 if every known node is in the island, and otherwise changes whenever one leaves.
 	Parting func() uint64
+	// Carried, which may be nil, gives the records of the files that the island is taking in.
+	Carried func() frontier.Frontier
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
 	// Scout must be set before a request that names Coming records.

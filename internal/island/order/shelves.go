@@ -2,10 +2,14 @@ package order
 
 import (
 	"bytes"
+	"time"
 
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
+
+// PackingTime is how long a CarriedOutOp keeps a host shelving every expired write, since the file may get any of them.
+const PackingTime = 5 * time.Second
 
 // shelve comes before a write replaces a row's expired ones; see record/shelf.go. Only an island that is cut off can have renewed
 // them, and only the collection that it had as it left, or that a file has brought it. So a member needs one shelf for each parting, however often it expires.
@@ -14,7 +18,11 @@ func (s *sequencer) shelve(st *step, o *opened, row record.State) {
 		return
 	}
 	for i, expired := range o.head.Expired(o.kind, row, s.write(st.writer)) {
-		op := record.ShelfOp(st.op.Key, s.Parting()+uint64(s.next.Origin)+s.carriedOut, i, expired)
+		parting := s.Parting() + uint64(s.next.Origin) + s.carriedOut
+		if s.clock.Now < s.packsUntil {
+			parting = uint64(record.Digest(expired.Dot.Origin).With(expired.Dot.Seq))
+		}
+		op := record.ShelfOp(st.op.Key, parting, i, expired)
 		switch a := &s.ahead; {
 		case !s.Latest(op.Key).Meets(&op):
 		case len(op.Value) > record.MaxShelfBytes: // a needless conflict is better than a record that no node can read
@@ -31,7 +39,7 @@ func (s *sequencer) shelve(st *step, o *opened, row record.State) {
 
 // noteCarriedOut runs a CarriedOutOp. No record need keep it, since the next host has shelves of its own.
 func (s *sequencer) noteCarriedOut(st *step) record.Result {
-	s.carriedOut = uint64(record.Digest(s.carriedOut).With(1))
+	s.carriedOut, s.packsUntil = uint64(record.Digest(s.carriedOut).With(1)), s.clock.Now+PackingTime.Milliseconds()
 	s.add(st.op.Key, record.State{}, nil)
 	return record.Result{}
 }

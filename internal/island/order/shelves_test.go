@@ -111,13 +111,11 @@ func TestAMemberRenewedAfterACarriedFileOutlastsItsSecondExpiry(t *testing.T) {
 	}
 }
 
-// An expected failure: see journal/bugs/carried-member-was-lost-at-its-second-expiry.md.
-func TestOpenAMemberThatExpiresTwiceWhileAFileIsPackedLosesItsRenewal(t *testing.T) {
+func TestAMemberThatExpiresTwiceWhileAFileIsPackedKeepsItsRenewal(t *testing.T) {
 	x, problem := tell(strings.Split("a parts; a put hash f; a packs; "+expiresAtA+"a put hash f; a put hash g; b meets a; b EXPIRE 999; "+
 		expiresAtA+"a put hash f; a packs; a meets b; a tidies", ";"))
 	a := x.sites["a"]
-	if shown, _ := a.shown(); shown != 4+8 || a.listed != 0 || problem != "" {
-		t.Fatalf("it shows %d and lists %d, which is not the expected failure; %s", shown, a.listed, problem)
+	if shown, _ := a.shown(); shown != 4+8 || a.listed != 2 || problem != "" {
+		t.Errorf("it shows %d and lists %d; %s", shown, a.listed, problem)
 	}
-	t.Log("expected failure: the renewed value is in no history")
 }

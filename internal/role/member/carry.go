@@ -100,35 +100,50 @@ func (n *Node) caughtUpFor(c *Carry) bool {
 // CarryOut makes a file of all that the island has.
 func (n *Node) CarryOut(now time.Duration) *Carry {
 	c := n.beginCarry(now)
-	n.oweCarryWord(now)
 	var packed *carry.Outgoing
-	c.advance = func(now time.Duration) error {
-		if packed != nil && !n.awaitsCarryWord() {
-			c.File = packed
-			c.enter(now, carry.Reading)
-		}
-		if c.Step != carry.CatchingUp {
-			return nil
-		}
-		if !n.caughtUpFor(c) || n.merging() {
-			if !n.whole() || !n.hopeless.Load() && now-c.since < fresh.MergeLimit {
-				return nil
-			}
-			c.Warning = "this node is alone or still catching up, so the file may lack some of its island's writes"
-		}
-		c.enter(now, carry.Packing)
-		had := n.replica.Held()
+	packing, packings := false, 0
+	pack := func() {
+		had, lapses := n.replica.Held(), n.carryWord.lapses
+		packing, packings = true, packings+1
 		n.replica.BuildParcel(nil, func(now time.Duration, p replica.Parcel) {
 			if !p.Gives.Covers(had) {
 				c.Err = errCarryNoBuild
 				return
 			}
-			// Only now, so that it names every node, user and level that the records rest on.
-			packed = carry.NewOutgoing(n.cfg.Secret, n.env.Rand, carry.Manifest{Level: n.Level().Mesh, Node: n.cfg.ID, Site: n.cfg.Site, MeshTime: n.clock.Now(now),
-				Levels: n.levels.Export(), Directory: n.mesh.ExportDirectory(), Users: n.Users(), TokenNames: n.tokenNames.drawn, StoreBytes: n.replica.Store().Stats().Bytes}, p)
+			if packing = false; packings == maxPackings || !n.carryWordLapsed(now, lapses) {
+				// Only now, so that it names every node, user and level that the records rest on.
+				packed = carry.NewOutgoing(n.cfg.Secret, n.env.Rand, carry.Manifest{Level: n.Level().Mesh, Node: n.cfg.ID, Site: n.cfg.Site, MeshTime: n.clock.Now(now),
+					Levels: n.levels.Export(), Directory: n.mesh.ExportDirectory(), Users: n.Users(), TokenNames: n.tokenNames.drawn, StoreBytes: n.replica.Store().Stats().Bytes}, p)
+			}
 			n.oweCarryWord(now)
 		})
+	}
+	c.advance = func(now time.Duration) error {
+		switch {
+		case c.Step == carry.CatchingUp:
+			n.beginPacking(now, c)
+		case packing:
+			n.renewCarryWord(now)
+		case n.awaitsCarryWord():
+		case packed == nil:
+			pack()
+		default:
+			c.File = packed
+			c.enter(now, carry.Reading)
+		}
 		return nil
 	}
 	return c
+}
+
+// beginPacking waits until the copy has caught up, or will not.
+func (n *Node) beginPacking(now time.Duration, c *Carry) {
+	if !n.caughtUpFor(c) || n.merging() {
+		if !n.whole() || !n.hopeless.Load() && now-c.since < fresh.MergeLimit {
+			return
+		}
+		c.Warning = "this node is alone or still catching up, so the file may lack some of its island's writes"
+	}
+	c.enter(now, carry.Packing)
+	n.oweCarryWord(now)
 }

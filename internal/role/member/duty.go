@@ -55,7 +55,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 			Foreign:     func(time.Duration) frontier.Frontier { return n.barrier.Exempt() }, SendDown: n.sendDown, Confirmed: n.prover(o)})
 		h.Stocks, h.Scripts, h.Lacks, h.Warn = stock.NewHost(stocking{n.Node, h}, o), n.env.Scripts, n.lacks, n.warnOfLongTurn
 		h.Forgone = n.forgone
-		h.Parting = n.lastParting
+		h.Parting, h.Carried = n.lastParting, n.barrier.Carried
 		h.Roll, h.Scout, h.Torn, h.Level, n.duty = n.roll, n.scout, n.torn, n.Level().Mesh, h
 	}
 }

@@ -53,6 +53,7 @@ func (n *Node) wireLevel(now time.Duration) (err error) {
 
 func (n *Node) useLevel(now time.Duration, l level.Level) {
 	n.links.Require(now, l)
+	n.replica.Store().ListAt(l)
 	if l >= level.GuardedFiles.Level {
 		n.replica.UseNewestFormat()
 	}

@@ -120,6 +120,9 @@ func (s *Store) change(key []byte, edit func(m *members)) {
 	hidden := m.hiddenCount()
 	c.hidden += hidden - before
 	s.states.markersMade += uint64(max(hidden-before, 0)) // some wait for the floor to rise
+	if hidden > 0 && m.head.MayHaveLosers() {             // those are conflicts before any is archived
+		s.states.suspect(s.states.hash(key), key)
+	}
 
 	if hidden > 0 || m.hollow() {
 		c.untidy.Insert(m.key)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -135,6 +136,11 @@ func (i *Inspection) underHead(row []byte, snapshot int) {
 		state = i.store.states.stateIn(snapshot, key)
 	}
 	head := i.store.headOf(key, state)
+	if i.store.listsAt() < level.Listings.Level {
+		head.MixesEnds = head.MixesEnds || head.Type == record.TypeString
+	} else if head.Strands(t, head.Unaged(t, i.State, i.horizon)) {
+		head = *head.WithoutStrays()
+	}
 	for _, loser := range head.Lost(t, head.Unaged(t, i.State, i.horizon)) {
 		orphans := &i.store.history.orphans
 		if i.holdsBack() && orphans.passing(loser.Dot) {

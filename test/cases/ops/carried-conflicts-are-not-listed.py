@@ -5,8 +5,8 @@ Usage: FILE ATOLL_BINARY [--control]
 
 Promises: A34, A47 (ATOLL.CONFLICTED lists the keys with conflicts, on every node).
 Trigger: the merge is by a file. In the control it is by a link.
-Cause, by reading: the head marks its rows as lapsed, and they are conflicts though none is forked or archived. A store searches
-only keys that it has seen forked or with a history (states.suspects), so one that gets the ended head in one piece passes it over.
+Cause: the head marked its rows as lapsed, and they were conflicts though none was forked or archived. A store searched
+only keys that it had seen forked or with a history (states.suspects), so one that got the ended head in one piece passed it over.
 """
 
 from lib.byhand import Node, World, judge, settle, split

@@ -6,7 +6,7 @@ Usage: OLD_ATOLL=ATOLL_0.4.0 FILE ATOLL_BINARY [--control]
 Promises: A34, B15, O55 (an island's nodes give the same histories; mixed releases work together).
 Trigger: one side changes a member, and the key expires there. The other removes the member, and deletes the key.
 In the control all nodes run 0.4.0.
-Cause: Head.Lost compares deleted and expired writes apart, at any feature level. Release 0.4.0 takes them for rivals.
+Cause: Head.Lost compared deleted and expired writes apart, at any feature level. Release 0.4.0 takes them for rivals.
 """
 
 import os

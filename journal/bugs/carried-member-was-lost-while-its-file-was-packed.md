@@ -1,0 +1,17 @@
+# A carried member was lost if it expired at home while its file was packed
+
+**Found by** the author of [the first fix](carried-member-was-lost-at-its-second-expiry.md), by reading. It was then shown in the simulator.
+
+**How it showed.** Four hashes kept expiring and being written again, while a slow node packed a file. The file's site renewed them. When its own file came back, the renewed values were in no history.
+
+**Cause.** The host had one shelf for each member between the word before packing and the word after. The first value to expire took it. But the file's moment is the end of the export, so it had a later one.
+
+**Fix.** For 5 s after each word, the host shelves every expired write that is replaced. The maker awaits the first answer before it packs, and repeats the word every 2 s. If the host has changed or may have missed a word, it packs again (`internal/role/member/carry_word.go`).
+
+**Not chosen.** One shelf would do if the file's moment were exactly that of the word's record. But an export runs beside writes, and ends at no chosen record.
+
+**Test.** `TestAMemberThatKeepsExpiringWhileAFileIsPackedOutlastsThat`. Its slow form and its change of host both failed without the fix.
+
+**Cost.** It needs feature level 2. A file waits for one more write, or up to 2 s with no host. While one is packed, and for 5 s after, each write that replaces an expired member adds a row, until the floor passes it. If the file's site renews that collection, all those values are conflicts.
+
+**Left.** A maker gives up after three packings that each lose their host, and then has only the two words.

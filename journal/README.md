@@ -18,6 +18,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [After a cut merge, a `DEL` erased members that its island had never had](bugs/del-after-a-cut-merge-erased-unseen-members.md)
 - [After a cut merge, a `DEL` erased a stream's entries that its island had never had](bugs/del-after-a-cut-merge-erases-unseen-entries.md)
 - [A write erased a member whose head had come ahead of its history](bugs/head-ahead-of-its-history-lost-a-member.md)
+- [A vacated head lost to a third site's, and took its members with it](bugs/vacated-head-lost-its-members.md)
 - [An emptied collection existed until the heal](bugs/emptied-collection-existed-in-a-split.md)
 - [A node below its floor could not read what it had just set](bugs/floor-refused-keys-set-since.md)
 - [With its disks full and a node away, an island refused every read](bugs/full-disks-and-an-absent-node-refused-reads.md)

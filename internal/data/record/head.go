@@ -131,6 +131,7 @@ func (s State) Head() Head {
 	h.MixesEnds = h.Type != TypeString && !e.upgraded && !e.revives
 	h.Vacated = !h.Exists && s.Vacated()
 	h.Contested = h.LeastStamp(h.Type) != 0 || slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })
+	h.Contested = h.Contested || s.VacatedHasLost()
 	return h
 }
 

@@ -15,6 +15,11 @@ func (s State) Vacated() bool {
 	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.vacated() })
 }
 
+// VacatedHasLost reports whether such a write has lost to another head. Its members that were away are then conflicts.
+func (s State) VacatedHasLost() bool {
+	return s.Forked() && s.Vacated() && len(s.Unvacated().lostHeads()) > len(s.lostHeads())
+}
+
 // Vacate marks the empty head that WithRows has just made.
 func (s State) Vacate() { s.siblings[0].base.value[len(headMark)] |= isVacated }
 

@@ -42,6 +42,11 @@ func randomCutTale(seed uint64) (steps []string) {
 		return all[r.IntN(len(all))]
 	}
 	usual, sites := pick("hash,set,zset,stream,stream"), pick("a b,a b c")
+	for _, site := range strings.Fields(sites) {
+		if r.IntN(3) == 0 {
+			steps = append(steps, site+" writes-off")
+		}
+	}
 	for range 20 {
 		site := func() string { return pick(strings.ReplaceAll(sites, " ", ",")) }
 		step := pick("write,write,write,write,glimpses,glimpses,glimpses,meets,DEL,DEL,tends,tends,tidies,rare")
@@ -79,6 +84,8 @@ func TestADelInACutMergeLeavesTheUnseenAsConflicts(t *testing.T) {
 	for story, listed := range map[string]writeSet{
 		tended + "a DEL": 2,
 		tended + "b tends; c meets b; c tends; a put string; a DEL; a put stream; a DEL": 2,
+		// The head that site a has emptied loses.
+		"a writes-off; a put hash g; b add hash h; a DEL; c put hash f; a glimpses b; a glimpses b": 2,
 		// The head comes ahead of the history, which says that the member has lost.
 		"a put zset f; b glimpses a; b DEL; a glimpses b; a add zset f":               1,
 		"a put zset f; b glimpses a; b put string; b DEL; a glimpses b; a add zset f": 1,

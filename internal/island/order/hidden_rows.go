@@ -94,8 +94,9 @@ func (s *sequencer) runOnHidden(st *step, o *opened, row record.State) record.Re
 func (s *sequencer) contest(key []byte, head *record.Head) {
 	head.Contested = head.Contested || len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key)
 	if !head.Contested && s.Lacks != nil && !head.Within(s.from(1)) {
-		coming, away := s.Lacks(key, head.Past().Minus(s.from(1)))
-		head.Contested = len(coming)+len(away) > 0
+		others := head.Past().Minus(s.from(1))
+		coming, away := s.Lacks(key, others)
+		head.Contested = len(coming)+len(away) > 0 || s.Forgone != nil && len(s.Forgone(key, others)) > 0
 	}
 }
 

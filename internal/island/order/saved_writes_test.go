@@ -83,6 +83,9 @@ func (x *tale) run(words []string) {
 		maps.Copy(s.heardOf, x.sites[last].heardOf)
 	case "glimpses":
 		s.glimpse(x.sites[last])
+	case "writes-off": // the other sites
+		s.Lacks = func([]byte, frontier.Frontier) (_, _ frontier.Frontier) { return nil, nil }
+		s.Forgone = func(_ []byte, records frontier.Frontier) frontier.Frontier { return records.Minus(s.held) }
 	case "tends":
 		s.tend()
 	case "waits":

@@ -23,7 +23,7 @@ func (s *sequencer) mayRefill(key []byte, head *record.Head) bool {
 func (s *sequencer) unlessRefilled(st *step, state record.State) record.State {
 	key, full := st.op.Key, state.Unvacated()
 	head := full.Head()
-	if head.Exists && state.Type() == head.Type { // another island has kept it
+	if head.Exists && state.Type() == head.Type && !state.VacatedHasLost() { // another island has kept it
 		return state
 	} else if head.Exists && s.draftOf(key, &head).Len() == 0 {
 		switch w := s.wholeness(key, &head); {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -22,12 +21,8 @@ type commander interface {
 	Do(ctx context.Context, command ...any) (any, error)
 }
 
-func fetchStatus(ctx context.Context, c commander) (s *status.Status, err error) {
-	reply, err := c.Do(ctx, "ATOLL.MESH")
-	if err == nil {
-		err = json.Unmarshal(fmt.Append(nil, reply), &s)
-	}
-	return s, err
+func fetchStatus(ctx context.Context, c commander) (*status.Status, error) {
+	return status.FromReply(c.Do(ctx, "ATOLL.MESH"))
 }
 
 func newStatusCommand() *cobra.Command {

@@ -58,6 +58,9 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		if now, err = c.Clock(ctx); err != nil {
 			return total, err
 		}
+		if err = s.allowForLag(ctx, c); err != nil {
+			return total, err
+		}
 	}
 	shortened := new(shortening)
 	if s.timed && s.collected && opts.Existing == Archive {

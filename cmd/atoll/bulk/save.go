@@ -73,7 +73,11 @@ func saveValue(d client.Dump, members iter.Seq2[client.Member, error], write fun
 
 // Backup writes the values and the conflicts of the keys with the prefix, all as they were at one moment. With no prefix it adds the users.
 func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer, progress func(records int)) (n Saved, err error) {
-	w, err := backup.NewWriter(out)
+	lag, err := clockLag(ctx, c)
+	if err != nil {
+		return n, err
+	}
+	w, err := backup.NewWriter(out, lag)
 	if err != nil {
 		return n, err
 	}

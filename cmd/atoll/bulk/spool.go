@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,10 +21,12 @@ import (
 // checked, even if the file is a pipe or changes meanwhile.
 type Spool struct {
 	Counts
-	Records   int64 // values, members and conflicts
-	timed     bool  // some value has a deadline
-	stocked   bool  // some is a stock
-	collected bool  // some is a member's
+	Records   int64         // values, members and conflicts
+	timed     bool          // some value has a deadline
+	stocked   bool          // some is a stock
+	collected bool          // some is a member's
+	lag       time.Duration // of the file's mesh clock
+	delay     time.Duration // that read adds to each deadline
 	users     []backup.Record
 	graphs    graphs
 	destroyed destroyed
@@ -48,9 +51,13 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 		return nil, err
 	}
 	s, met := &Spool{file: file, graphs: graphs{}, destroyed: destroyed{}}, collections{}
-	w, err := backup.NewWriter(file)
+	w, err := backup.NewWriter(file, 0)
 	if err == nil {
 		err = fill(func(r backup.Record) error {
+			if r.Lag != 0 {
+				s.lag = r.Lag
+				return nil
+			}
 			if r.User {
 				s.users = append(s.users, r)
 				return nil
@@ -81,14 +88,20 @@ func (s *Spool) read(each func(backup.Record) error) error {
 	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return backup.Read(s.file, s.graphs.weave(each))
+	each = s.graphs.weave(each)
+	return backup.Read(s.file, func(r backup.Record) error {
+		if !r.ExpiresAt.IsZero() {
+			r.ExpiresAt = r.ExpiresAt.Add(s.delay)
+		}
+		return each(r)
+	})
 }
 
 // SpoolBackup checks a backup, and keeps its keys that have the prefix.
 func SpoolBackup(file io.Reader, prefix string) (*Spool, error) {
 	return newSpool(func(add func(backup.Record) error) error {
 		return backup.Read(file, func(r backup.Record) error {
-			if !r.User && !strings.HasPrefix(r.Key, prefix) {
+			if !r.User && r.Lag == 0 && !strings.HasPrefix(r.Key, prefix) {
 				return nil
 			}
 			return add(r)

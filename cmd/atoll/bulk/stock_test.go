@@ -67,7 +67,7 @@ func TestARestoreMendsSharesOfUnknownSitesAndBelowZero(t *testing.T) {
 	} {
 		var file bytes.Buffer
 		key := meshtest.Prefix(t)
-		w, err := backup.NewWriter(&file)
+		w, err := backup.NewWriter(&file, 0)
 		meshtest.Must(t, errors.Join(err, w.Write(backup.Record{Key: key, Shares: shares}), w.Close()))
 		spool, err := bulk.SpoolBackup(&file, "")
 		meshtest.Must(t, err)
@@ -90,7 +90,7 @@ func TestAValueThatMeetsAStockDoesNotStopTheOthers(t *testing.T) {
 	key := meshtest.Prefix(t)
 	_, err = c.Stock(t.Context(), key, "", 5)
 	meshtest.Must(t, err)
-	w, err := backup.NewWriter(&file)
+	w, err := backup.NewWriter(&file, 0)
 	meshtest.Must(t, errors.Join(err, w.Write(backup.Record{Key: key, Value: "9"}), w.Write(backup.Record{Key: key + "text", Value: "v"}), w.Close()))
 	spool, err := bulk.SpoolBackup(&file, "")
 	meshtest.Must(t, err)

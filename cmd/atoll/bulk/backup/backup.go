@@ -8,6 +8,7 @@
 //	         's' key count (site units)…, likewise
 //	         'm' key type member deadline value, likewise; the deadline is its key's, or 0
 //	         'u' name rules, likewise
+//	         'l' empty-key seconds, first of all, in version 3 only: by how much the mesh clock was slow
 //	         'c' key version time node exists value
 //	end    = a length of 0, then the SHA-256 of all before it in the stream
 package backup
@@ -36,7 +37,7 @@ import (
 
 const (
 	magic                  = "atoll backup "
-	version, oldestVersion = 2, 1
+	version, oldestVersion = 3, 1
 
 	kindValue    = 'v'
 	kindTimed    = 't'
@@ -44,6 +45,7 @@ const (
 	kindMember   = 'm'
 	kindUser     = 'u'
 	kindConflict = 'c'
+	kindLag      = 'l'
 
 	maxRecordBytes = 1 << 17
 	bufferBytes    = 1 << 16
@@ -53,6 +55,7 @@ const (
 var ErrDamaged = errors.New("the backup is damaged or cut short")
 
 // A Record is a key's value, one of its members, one entry of its conflict history, or a user.
+// The first may instead have only a Lag.
 type Record struct {
 	Key, Value string
 	ExpiresAt  time.Time        // of the value, if it has a deadline
@@ -60,6 +63,7 @@ type Record struct {
 	Member     sheet.Member
 	User       bool             // the key is a user's name, and the value its rules
 	Conflict   *client.Conflict // if set, Value is unused
+	Lag        time.Duration    // of the mesh clock, by which the deadlines go, behind most wall clocks
 }
 
 // A Writer writes a backup, which is whole only after Close.
@@ -70,14 +74,22 @@ type Writer struct {
 	buf    []byte
 }
 
-// NewWriter starts a backup.
-func NewWriter(file io.Writer) (*Writer, error) {
-	if _, err := fmt.Fprintf(file, "%s%d\n", magic, version); err != nil {
+// NewWriter starts a backup. One with no lag has version 2, which the last release reads too.
+func NewWriter(file io.Writer, lag time.Duration) (*Writer, error) {
+	needed := version
+	if lag == 0 {
+		needed = 2
+	}
+	if _, err := fmt.Fprintf(file, "%s%d\n", magic, needed); err != nil {
 		return nil, err
 	}
 	packer, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest))
 	sum := sha256.New()
-	return &Writer{packer: packer, sum: sum, out: bufio.NewWriterSize(io.MultiWriter(packer, sum), bufferBytes)}, err
+	w := &Writer{packer: packer, sum: sum, out: bufio.NewWriterSize(io.MultiWriter(packer, sum), bufferBytes)}
+	if err == nil && lag != 0 {
+		err = w.frame(wire.AppendInt(wire.AppendBytes([]byte{0, 0, 0, 0, kindLag}, ""), int64(lag/time.Second)))
+	}
+	return w, err
 }
 
 // Write adds a record.
@@ -104,8 +116,13 @@ func (w *Writer) Write(r Record) error {
 	} else {
 		w.buf = wire.AppendBytes(b, value)
 	}
-	binary.LittleEndian.PutUint32(w.buf, uint32(len(w.buf)-4))
-	_, err := w.out.Write(w.buf)
+	return w.frame(w.buf)
+}
+
+// frame writes a record that starts with room for its length.
+func (w *Writer) frame(b []byte) error {
+	binary.LittleEndian.PutUint32(b, uint32(len(b)-4))
+	_, err := w.out.Write(b)
 	return err
 }
 
@@ -196,6 +213,8 @@ func parseRecord(body []byte) (Record, error) {
 			site := r.Text()
 			record.Shares[site] = r.Int()
 		}
+	case kindLag:
+		record.Lag = time.Duration(r.Int()) * time.Second
 	case kindUser:
 		record.Value, record.User = r.Text(), true
 	case kindTimed:

@@ -30,7 +30,7 @@ func readAll(file []byte) (records []Record, err error) {
 
 func writeSample(t *testing.T) []byte {
 	var file bytes.Buffer
-	w, err := NewWriter(&file)
+	w, err := NewWriter(&file, 0)
 	for i := 0; i < len(sample) && err == nil; i++ {
 		err = w.Write(sample[i])
 	}
@@ -67,7 +67,7 @@ func TestDamageNeverChangesARecordUnnoticed(t *testing.T) {
 		}
 	}
 	for want, other := range map[string][]byte{
-		"format version 3": bytes.Replace(file, []byte("2\n"), []byte("3\n"), 1),
+		"format version 4": bytes.Replace(file, []byte("2\n"), []byte("4\n"), 1),
 		"checksum":         slices.Concat(file, file),
 		"atoll import":     []byte("key,value\n"),
 	} {

@@ -308,6 +308,7 @@ By the name of the file.
 - [Old and new nodes listed different conflicts (partly open)](bugs/old-and-new-nodes-listed-different-conflicts.md)
 - [A carried file made conflicts of expired fields, and their keys were not listed](bugs/carried-conflicts-were-not-listed.md)
 - [A member under an empty head left the conflicts until it was archived](bugs/stray-member-was-not-listed.md)
+- [Three leads on conflicts and deleted members](bugs/leads-on-conflicts.md)
 - [Expired members became conflicts with no split](bugs/expired-members-became-conflicts.md)
 - [An export held half an MSET](bugs/export-half-mset.md)
 - [A failed trim of the history kept the disks full](bugs/failed-history-trim-filled-the-disks.md)
@@ -732,6 +733,7 @@ By the name of the file.
 - [A transaction that wrote its keys showed half of a transfer](bugs/writing-transaction-showed-half-a-transfer.md)
 - [A written-off site erased the other sites' new increments](bugs/written-off-site-erased-new-increments.md)
 - [A written-off site lowered the versions of missing keys](bugs/written-off-site-lowered-versions.md)
+- [A written-off site's new keys go to the history (open)](bugs/written-off-sites-new-keys-go-to-the-history.md)
 - [A written-off site's fields vanished in a carried merge](bugs/written-off-sites-fields-vanished-by-file.md)
 - [A written-off site's merge never ended](bugs/written-off-sites-merge-never-ended.md)
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)

@@ -11,3 +11,9 @@
 **Test.** That tale is in `TestADelInACutMergeLeavesTheUnseenAsConflicts`.
 
 **Cost.** Reading a forked key with a vacated head takes two more joins of its heads.
+
+## A stream whose rows were all written off
+
+The same tales found that a host emptied such a stream for good, since only sets and hashes were vacated. When its site returned, the entries were nowhere. It is now vacated too.
+
+**Test.** `TestAStreamThatWasWrittenOffComesBackWithItsSite` failed without that. **Cost.** None.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -52,4 +53,24 @@ func TestAMemberThatWasWrittenOffIsNotErasedUnseen(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Site a gets the head of a stream, and no row at all. So its host takes that stream for emptied.
+func TestAStreamThatWasWrittenOffComesBackWithItsSite(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.inMidMerge(func() { b.runs("b-1", "XADD log * n far") })
+		b.runs("a-1", "EXPIRE log 900")
+		b.cutMergeShort()
+		b.mustForget("a-1", true, "b-0", "b-1")
+		b.Run(8 * time.Second)
+		b.runs("a-1", "PERSIST log")
+		b.Do("{do: heal}")
+		b.awaitMerge()
+		for _, m := range b.machines {
+			if got := b.contents(m, "log"); !strings.Contains(got, "far") {
+				b.t.Errorf("%s has %q", m.ID, got)
+			}
+		}
+	})
 }

@@ -95,3 +95,10 @@ func TestADelInACutMergeLeavesTheUnseenAsConflicts(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamWhoseRowsWereAllWrittenOffIsOnlyVacated(t *testing.T) {
+	x, problem := tellToTheHeal(strings.Split("c writes-off; b add stream g; c glimpses b; c tidies", ";"))
+	if shown, _ := x.sites["a"].shown(); shown != 1 || problem != "" {
+		t.Errorf("it shows %d; %s", shown, problem)
+	}
+}

@@ -15,7 +15,7 @@ func (s *sequencer) vacates(o *opened) bool {
 
 // mayRefill reports whether a collection that counts as whole may have members in records that were written off.
 func (s *sequencer) mayRefill(key []byte, head *record.Head) bool {
-	return head.Exists && head.Type != record.TypeStream && s.Level >= level.Vacating.Level && len(s.forgone(key, head)) > 0 && s.wholeness(key, head) == whole
+	return head.Exists && s.Level >= level.Vacating.Level && len(s.forgone(key, head)) > 0 && s.wholeness(key, head) == whole
 }
 
 // unlessRefilled is a state with a vacated head. But first that is undone, unless the key is still a collection with no member in reach.

@@ -130,7 +130,11 @@ func (s State) unlisting(loser frontier.Dot, winner *Sibling) State {
 	s.siblings = slices.Clone(s.siblings)
 	i := slices.IndexFunc(s.siblings, func(a Sibling) bool { return a.Dot == loser })
 	if a := &s.siblings[i]; s.mayAddWindows(winner) && a.base.precedes(&winner.base) || winner.base.pin != nil && winner.base.kind == TypeString {
-		a.life, a.base.spent = cmp.Or(a.life, new(life)).after(ended), nil
+		if a.life, a.loss.cause = cmp.Or(a.life, new(life)).after(ended), lapsed; len(a.base.spent.asleep()) > 0 {
+			a.base.spent = &spent{dormant: a.base.spent.dormant}
+		} else {
+			a.base.spent = nil
+		}
 	} else {
 		s.siblings = slices.Delete(s.siblings, i, i+1)
 	}

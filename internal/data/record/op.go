@@ -142,6 +142,8 @@ type Op struct {
 	RestsOn     *frontier.Frontier // ties of the other keys that it may be made from, or nil. Likewise
 	Under       *Floor             // for Incr; the mesh's. It does not travel
 	ClearedUpTo uint64             // for Incr of a row; see second_tally.go. It does not travel
+	Parting     uint32             // for Incr: 0 if no other island can have renewed a key; it changes whenever one leaves. See dormant.go. It does not travel
+	Expired     *State             // for Incr of a row; see Head.ExpiredCounts. It does not travel
 	Met         uint64             // for Guard: stands for the nodes that the app's node knows of
 	Name        Name               // of the request, if this is its first Op
 	Turn        session.Turn       // the same

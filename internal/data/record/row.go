@@ -98,7 +98,7 @@ func SplitMemberVersion(text string) (version string, t Type, member []byte) {
 // Shown is a row without the writes that are no part of the collection. Nor does it have
 // a loser that says the same as its winner, unless the row is a field. For a stream's, see stream_rows.go.
 func (h *Head) Shown(t Type, row State) State {
-	row = h.recounted(row.only(func(a *Sibling) bool { return h.shows(t, a) }))
+	row = h.Woken(t, h.recounted(row.only(func(a *Sibling) bool { return h.shows(t, a) })))
 	if t == TypeHash {
 		return row
 	}
@@ -177,6 +177,7 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	lost = slices.DeleteFunc(lost, func(a Sibling) bool { return beaten(&a) && a.exists() })
 	lost = append(lost, hidden.only(func(a *Sibling) bool { return beaten(a) && a.exists() }).siblings...)
 	for i, a := range lost {
+		a.wake(func(d dormant) bool { return beaten(&Sibling{Write: Write{Dot: d.write, Stamp: d.stamp}}) })
 		if beaten(&a) && !a.base.exists && !h.lapsed.Has(a.Dot) && !slices.ContainsFunc(hidden.Losing(), a.Is) { // that one is listed already
 			a.base.era = h.eraOfLost(&a.base)
 		}
@@ -233,11 +234,11 @@ func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
 	for _, a := range h.Lost(t, row) {
 		hidden = append(hidden, a.losing(&base{dot: w.Dot, stamp: w.Stamp}, lapsed))
 	}
-	if h.canLeave(shown, w.Dot) && !slices.ContainsFunc(row.siblings, h.recounts) {
+	if h.canLeave(shown, w.Dot) && !slices.ContainsFunc(row.siblings, h.recounts) && !h.Wakes(t, shown) {
 		return row.leaving(w.Dot, shown.siblings...), hidden
 	}
 	kept := *shown.winner()
-	if !shown.Written() {
+	if h.dropWoken(t, &kept); !shown.Written() {
 		kept = row.winner().ending(timer{origin: w.Dot.Origin, deadline: forever})
 	}
 	kept.Dot, kept.Stamp = w.Dot, row.Stamp()

@@ -36,11 +36,15 @@ func (s State) CheckRead(key []byte, r *wire.Reader) {
 // Expired lists the writes of a row that only a deadline hides, as the write w would archive them.
 func (h *Head) Expired(t Type, row State, w Write) (expired []Sibling) {
 	for _, a := range row.without(h.Lost(t, row)).siblings {
-		if a.exists() && !h.shows(t, &a) && h.expired.Has(a.Dot) && !h.deleted.Has(a.Dot) {
+		if h.onlyExpired(t, &a) {
 			expired = append(expired, a.Clone().losing(&base{dot: w.Dot, stamp: w.Stamp}, adopted))
 		}
 	}
 	return expired
+}
+
+func (h *Head) onlyExpired(t Type, a *Sibling) bool {
+	return a.exists() && !h.shows(t, a) && h.expired.Has(a.Dot) && !h.deleted.Has(a.Dot)
 }
 
 // ShelfOp sets the shelf for the nth of those.

@@ -116,14 +116,14 @@ func (s Sibling) Clone() Sibling {
 
 // String gives all of s, for a test's or a simulator's report.
 func (s Sibling) String() string {
-	pinned, spent := *s.base.pinned(), s.base.spent.all()
+	pinned, spent, asleep := *s.base.pinned(), s.base.spent.all(), s.base.spent.asleep()
 	s.base.pin, s.base.spent = nil, nil
-	return fmt.Sprint(s.Write, s.base, pinned, spent, s.tallies, s.ties, s.loss, *cmp.Or(s.life, new(life)))
+	return fmt.Sprint(s.Write, s.base, pinned, spent, asleep, s.tallies, s.ties, s.loss, *cmp.Or(s.life, new(life)))
 }
 
 // Size is the memory that s points to.
 func (s *Sibling) Size() int {
-	return len(s.base.value) + 40*len(s.tallies) + 64*len(s.shares) + 24*len(s.ties)
+	return len(s.base.value) + 40*len(s.tallies) + 64*len(s.shares) + 24*len(s.ties) + 64*len(s.base.spent.asleep())
 }
 
 // value is what a read of s gives. A counter's text is appended to buf.
@@ -187,7 +187,7 @@ func (s *Sibling) fold(other *Sibling) {
 	s.ties = s.ties.Union(other.ties)
 	spent := s.base.spent
 	if other.base.spent != nil {
-		spent = spent.with(other.base.spent.all())
+		spent = spent.folded(other.base.spent)
 	}
 	s.foldLife(other)
 	if s.base.spent = spent; s.base.isStock() {

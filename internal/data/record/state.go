@@ -167,7 +167,7 @@ func (s State) winner() *Sibling {
 		return &groups[0]
 	}
 	top := s.topCount(groups)
-	top.addWindows(groups[1:])
+	top.addWindows(groups[1:], s.siblings)
 	return top
 }
 

@@ -18,6 +18,9 @@ import (
 type spent struct {
 	eras [maxSpent + 1]spentEra
 	len  int
+
+	dormant []dormant // sorted; see dormant.go
+	parting uint32    // the Op.Parting under which the last of them was kept
 }
 
 type spentEra struct {
@@ -39,6 +42,9 @@ func (s *spent) all() []spentEra {
 // with is never nil.
 func (s *spent) with(more []spentEra) *spent {
 	all, next := slices.Concat(s.all(), more), new(spent)
+	if s != nil {
+		next.dormant, next.parting = s.dormant, s.parting
+	}
 	slices.SortFunc(all, func(a, b spentEra) int {
 		return cmp.Or(cmp.Compare(b.era, a.era), cmp.Compare(a.origin, b.origin), cmp.Compare(b.changes, a.changes))
 	})
@@ -89,7 +95,11 @@ func (s *Sibling) spentAtEnd() *spent {
 func (op *Op) baseFor(s *Sibling) *Sibling {
 	next := op.Under.baseFor(s)
 	if op.Windows && s.base.precedes(&next.base) {
-		next.base.spent = s.spentAtEnd()
+		next.base.spent = op.spentAfter(s)
+	}
+	if met := op.expiredUnder(&s.base, true); met != nil && next.base.spent != nil { // a merge has brought them
+		own := *next
+		own.base.spent, next = next.base.spent.keeping(met), &own
 	}
 	return next
 }
@@ -98,13 +108,16 @@ func (op *Op) baseFor(s *Sibling) *Sibling {
 func (a *base) precedes(b *base) bool { return a.dot == b.dot && a.stamp == b.stamp && a.era < b.era }
 
 // addWindows gives the winner s the running windows, among some lesser groups, that it has not ended. If s has ended, they take its place.
-func (s *Sibling) addWindows(groups []Sibling) {
-	top, known := s.base, s.base.spent
-	if top.spent == nil || top.pin != nil {
+func (s *Sibling) addWindows(groups, siblings []Sibling) {
+	if s.base.spent == nil || s.base.pin != nil {
 		return
-	} else if s.life.did(ended) {
-		known = s.spentAtEnd()
 	}
+	s.gatherDormant(siblings)
+	top, known := s.base, s.base.spent
+	if s.life.did(ended) {
+		known = s.spentAtEnd().keeping(s.expiredCounts())
+	}
+	var renewed []int64
 	for i := range groups {
 		g := &groups[i]
 		if !g.base.precedes(&top) {
@@ -119,15 +132,19 @@ func (s *Sibling) addWindows(groups []Sibling) {
 		}
 		if !g.isPlainCount() || Due(g.deadline(), into.base.era) {
 			continue
-		} else if g.isSpent(known) {
+		} else if g.isSpent(known, into) {
 			if g.life = g.renewal(known, into.base.era); g.life == nil {
 				continue
 			}
+			renewed = append(renewed, g.base.era+1)
 		}
 		*s, known = *into, known.with(g.base.spent.all())
 		s.tallies, s.base.spent = mergeTallies(s.tallies, g.asWindow()), known
 		s.foldLife(g)
 		s.restOn(g)
+	}
+	if !s.life.did(ended) {
+		s.wakeKept(renewed)
 	}
 }
 
@@ -138,9 +155,12 @@ func (s *Sibling) isPlainCount() bool {
 		!slices.ContainsFunc(s.shares, s.owes) && !slices.ContainsFunc(s.tallies, func(t tally) bool { return t.floor != 0 })
 }
 
-// isSpent reports whether any part of the value of s, which is in a lesser era, has ended.
-func (s *Sibling) isSpent(known *spent) bool {
-	return s.base.exists || slices.ContainsFunc(s.tallies, func(t tally) bool { return known.has(spentEra{origin: t.origin, era: s.base.eraOf(t)}) })
+// isSpent reports whether any part of the value of s, which is in a lesser era, has ended for the winner.
+func (s *Sibling) isSpent(known *spent, winner *Sibling) bool {
+	return s.base.exists && !winner.hasWoken(s.base.era, s) || slices.ContainsFunc(s.tallies, func(t tally) bool {
+		era := s.base.eraOf(t)
+		return known.has(spentEra{origin: t.origin, era: era}) && !winner.hasWoken(era, s)
+	})
 }
 
 // hasAdded reports whether the winner s has the whole value of a sibling in a lesser era.
@@ -193,9 +213,13 @@ func (s State) windowsVersion(winner *Sibling) string {
 
 // The encoding is
 //
-//	spent = count, then for each: origin number + 1, or 0 for all; the era's distance from the base's; changes
+//	spent = count, plus hasDormant; then for each: origin number + 1, or 0 for all; the era's distance from the base's; changes
 func (c *Coder) appendSpent(b []byte, of *base) []byte {
-	b = wire.AppendUint(b, uint64(of.spent.len))
+	head := uint64(of.spent.len)
+	if len(of.spent.dormant) > 0 || of.spent.parting != 0 {
+		head |= hasDormant
+	}
+	b = wire.AppendUint(b, head)
 	for _, e := range of.spent.all() {
 		var number uint64
 		if e.origin != 0 {
@@ -203,12 +227,18 @@ func (c *Coder) appendSpent(b []byte, of *base) []byte {
 		}
 		b = wire.AppendUint(wire.AppendInt(wire.AppendUint(b, number), of.era-e.era), e.changes)
 	}
+	if head&hasDormant != 0 {
+		b = c.appendDormant(b, of)
+	}
 	return b
 }
 
+// hasDormant says that those follow.
+const hasDormant = 8
+
 func (c *Coder) readSpent(r *wire.Reader, into *base) {
-	s := new(spent)
-	for n := r.Uint(); n > 0; n-- {
+	s, head := new(spent), r.Uint()
+	for n := head &^ hasDormant; n > 0; n-- {
 		if s.len == len(s.eras) {
 			r.Fail()
 			return
@@ -219,12 +249,17 @@ func (c *Coder) readSpent(r *wire.Reader, into *base) {
 		}
 		e.era, e.changes, s.len = into.era-r.Int(), r.Uint(), s.len+1
 	}
-	into.spent = s
+	if into.spent = s; head&hasDormant != 0 {
+		c.readDormant(r, into)
+	}
 }
 
 func (d Digest) withSpent(s *spent) Digest {
 	for _, e := range s.all() {
 		d = d.With(uint64(e.origin)).With(uint64(e.era)).With(e.changes)
+	}
+	for _, t := range s.asleep() {
+		d = d.With(uint64(t.origin)).With(uint64(t.window)).With(t.count)
 	}
 	return d
 }

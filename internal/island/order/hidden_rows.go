@@ -74,6 +74,9 @@ func (s *sequencer) runOnHidden(st *step, o *opened, row record.State) record.Re
 	if awaited {
 		row = row.Clone()
 		s.shelve(st, o, row)
+		if st.op.Kind.Adds() {
+			st.op.Expired = o.head.ExpiredCounts(o.kind, row)
+		}
 	}
 	if replaces := st.picked && st.op.Kind == record.Set && !row.Forked(); !replaces || awaited || len(o.head.Lost(o.kind, row)) > 0 {
 		s.tidyRow(st, o, row)
@@ -82,7 +85,7 @@ func (s *sequencer) runOnHidden(st *step, o *opened, row record.State) record.Re
 		return record.Result{}
 	}
 	result, wrote := s.runOnShown(st, o)
-	if awaited && !wrote { // only a write may take their place
+	if st.op.Expired = nil; awaited && !wrote { // only a write may take their place
 		s.takeBack(start)
 		*o, s.ahead.shelves = before, shelves
 		s.add(st.op.Key, s.state(st).Clone(), nil)

@@ -179,7 +179,7 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 	case st.unnamed:
 		s.completeRow(st, &o.head)
 	}
-	if row := o.head.Unaged(o.kind, s.state(st), s.store.Horizon()); o.head.Hides(o.kind, row) {
+	if row := o.head.Unaged(o.kind, s.state(st), s.store.Horizon()); o.head.Hides(o.kind, row) || st.op.Kind != record.Tidy && o.head.Wakes(o.kind, row) {
 		return s.runOnHidden(st, o, row)
 	}
 	if st.op.Kind == record.Tidy {

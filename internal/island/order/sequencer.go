@@ -68,6 +68,8 @@ type sequencer struct {
 	Parting func() uint64
 	// Carried, which may be nil, gives the records of the files that the island is taking in.
 	Carried func() frontier.Frontier
+	// Unheard, which may be nil, reports whether a node that has been away may have writes that have yet to come.
+	Unheard func() bool
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
 	// Scout must be set before a request that names Coming records.
@@ -363,6 +365,9 @@ func (s *sequencer) run(st *step) record.Result {
 	st.op.Under, st.op.Windows = s.floorFor(&st.op, state), s.Level >= level.Windows.Level
 	if st.op.Kind == record.Incr && record.IsRow(st.op.Key) && s.Level >= level.RankedRuns.Level {
 		st.op.ClearedUpTo = s.opened.head.ClearedUpTo(s.next.Origin)
+	}
+	if st.op.Kind == record.Incr {
+		st.op.Parting = s.partingOfCounts()
 	}
 	st.op.On(s.clock)
 	st.op.KeepsRows, st.op.Unseen = keepsRows, s.unseen(st.op.Key, state)

@@ -18,7 +18,7 @@ func (s *sequencer) shelve(st *step, o *opened, row record.State) {
 		return
 	}
 	for i, expired := range o.head.Expired(o.kind, row, s.write(st.writer)) {
-		parting := s.Parting() + uint64(s.next.Origin) + s.carriedOut
+		parting := s.lastParting()
 		if s.clock.Now < s.packsUntil {
 			parting = uint64(record.Digest(expired.Dot.Origin).With(expired.Dot.Seq))
 		}
@@ -35,6 +35,21 @@ func (s *sequencer) shelve(st *step, o *opened, row record.State) {
 			s.fillShelf(&step{op: op, writer: st.writer})
 		}
 	}
+}
+
+// lastParting changes whenever another island may have taken a copy of a key.
+func (s *sequencer) lastParting() uint64 { return s.Parting() + uint64(s.next.Origin) + s.carriedOut }
+
+// partingOfCounts is for Op.Parting. It lasts through the merge, which may bring the renewal late.
+func (s *sequencer) partingOfCounts() uint32 {
+	if s.Parting == nil || s.Parting() == 0 && (s.Unheard == nil || !s.Unheard()) {
+		return 0
+	}
+	parting := s.lastParting()
+	if s.clock.Now < s.packsUntil {
+		parting += s.builder.Next().Seq
+	}
+	return uint32(record.Digest(0).With(parting)) | 1
 }
 
 // noteCarriedOut runs a CarriedOutOp. No record need keep it, since the next host has shelves of its own.
@@ -66,6 +81,9 @@ func (s *sequencer) unshelve(st *step) record.Result {
 		return record.Result{}
 	}
 	t, _, _ := record.SplitRowKey(row)
+	if head.HasAdded(t, s.Latest(row), &losers[0]) {
+		return record.Result{}
+	}
 	if value, exists := s.shownValue(head, row); !exists || t != head.Type || !bytes.Equal(value, losers[0].Conflict().Value) {
 		s.add(row, record.State{}, losers)
 	}

@@ -18,7 +18,7 @@ func TestAWriteAfterAnExpiryLeavesARenewedMemberAsAConflict(t *testing.T) {
 		types, steps  string
 		shown, listed writeSet
 	}{
-		{"hash zset", renewed + "a add T f", 2 + 4, 1},
+		{"hash zset", renewed + "a add T f", 1 + 2 + 4, 0},
 		{"hash zset", renewed + "a put T f; a tidies; " + expiresAtA + "a put T f", 2 + 8, 1},
 		{"hash zset", renewed + "a put T f; a parts; " + expiresAtA + "a put T f", 2 + 8, 1 + 4},
 		{"hash zset", renewed + "a put T f; a put string", 8, 1 + 2},

@@ -22,7 +22,7 @@ func TestCountsThatBeganAfterDifferentDeadlinesAddUp(t *testing.T) {
 		{"one is in its first window", long("a") + short("b") + long("b"), 1 + 4, 0},
 		{"a third site counts on", short("a") + short("b") + long("a") + long("b") + "c meets a; a meets b; a add string; c add string; a meets c; ", 4 + 8 + 16 + 32, 0},
 		{"the sum ends", short("a") + short("b") + long("a") + long("b") + "b meets a; " + short("b") + long("b"), 32, 0},
-		{"one has ended what the other has renewed", short("a") + "a add string; b meets a; b EXPIRE 999; " + short("a") + long("a"), 2 + 8, 0},
+		{"one has ended what the other has renewed", short("a") + "a add string; b meets a; b EXPIRE 999; " + short("a") + long("a"), 2 + 4 + 8, 0},
 		{"or has made lasting", "a put string; a EXPIRE 9; b meets a; b PERSIST; b add string; a waits 9; " + long("a"), 1 + 2 + 4, 0},
 		{"and its new count has ended too", "a put string; a EXPIRE 9; b meets a; b PERSIST; a waits 9; " + short("a") + short("a"), 1, 0},
 		{"the renewer had set the deadline that ended", "b add string; b EXPIRE 9; a meets b; b PERSIST; a waits 9; a add string; ", 1 + 2, 0},
@@ -55,14 +55,6 @@ func TestOnlyARenewalThatNoEndHasSeenKeepsACounter(t *testing.T) {
 		if deadline := a.store.State(mergedKey).Deadline(); problem != "" || shown != c.shown || a.listed != c.listed || (deadline != 0) != c.timed {
 			t.Errorf("%s: it shows %d until %d and lists %d, want %d and %d; %s", c.name, shown, deadline, a.listed, c.shown, c.listed, problem)
 		}
-	}
-}
-
-func TestOpenARenewedCounterLacksIncrementsThatExpiredBeforeANewCount(t *testing.T) {
-	x, problem := tell(strings.Split("a put string; a EXPIRE 9; b meets a; b PERSIST; a add string; a waits 9; a add string; a meets b; a reads", ";"))
-	a := x.sites["a"]
-	if shown, _ := a.shown(); problem != "" || shown != 1+4 || a.listed != 0 {
-		t.Errorf("it shows %d and lists %d; %s: if either has the 2, %s", shown, a.listed, problem, ifMended)
 	}
 }
 

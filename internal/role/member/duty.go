@@ -56,6 +56,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 		h.Stocks, h.Scripts, h.Lacks, h.Warn = stock.NewHost(stocking{n.Node, h}, o), n.env.Scripts, n.lacks, n.warnOfLongTurn
 		h.Forgone = n.forgone
 		h.Parting, h.Carried = n.lastParting, n.barrier.Carried
+		h.Unheard = func() bool { return len(n.roll.Partings()) > 0 }
 		h.Roll, h.Scout, h.Torn, h.Level, n.duty = n.roll, n.scout, n.torn, n.Level().Mesh, h
 	}
 }

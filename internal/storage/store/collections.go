@@ -43,6 +43,7 @@ type members struct {
 	lateChange uint64
 	lateBefore generation // the one after that of the last such row
 	loose      bool
+	dormant    bool // a renewal may add to the count of a member that is shown
 	*extras
 }
 
@@ -179,6 +180,7 @@ func (s *Store) followRow(m *members, row int, key []byte, state record.State) {
 	} else if m.extras != nil {
 		m.suspects.Remove(key)
 	}
+	m.dormant = m.dormant || state.HasDormant()
 	s.collections.judge(m, row, key, state)
 }
 
@@ -224,6 +226,10 @@ func (s *Store) followHead(m *members, head record.Head) {
 		m.more().hidden[old.Type].Take(&m.shown)
 	} else if shrunk {
 		m.shown = collection.Index{}
+	} else if m.dormant && head.Revives(&old) {
+		for name := range m.shown.Clone().From("") {
+			s.judgeAgain(m, record.AppendRowKey(s.collections.key[:0], head.Type, []byte(m.key), name))
+		}
 	}
 	if m.extras != nil {
 		returned := head.Revives(&old) || shrunk && len(head.Live.Intersect(old.Live)) > 0

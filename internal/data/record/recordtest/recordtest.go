@@ -98,6 +98,7 @@ func (in *island) write(t *rapid.T, index int, deadlines, claims, pins bool) Ste
 		s.drawClaims(t)
 		s.drawFraction(t)
 		s.Op.Windows = s.Write.Stamp > 0 // so a few are from before feature level 2
+		s.Op.Parting = uint32(max(s.Write.Stamp, 0) / 8)
 	}
 	if deadlines {
 		s.applyTimed(t, pins)

@@ -98,6 +98,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Streams: an ID that stands for a set](decisions/streams.md)
 - [How a group's commands merge](decisions/groups-in-a-merge.md)
 - [Counts after different deadlines add up](decisions/windows.md)
+- [A new count keeps the expired one, dormant](decisions/dormant-counts.md)
 - [What a second reader found in collections and scripts](decisions/testing-the-types.md)
 - [What a new tester found in streams, carrying and lost collections](decisions/testing-streams-and-carrying.md)
 
@@ -550,7 +551,9 @@ By the name of the file.
 - [A RENAME in a merge listed a false conflict](bugs/rename-in-a-merge-listed-a-false-conflict.md)
 - [A field that an app renamed over its own became a conflict](bugs/renamed-field-was-its-own-rival.md)
 - [A renewal after an uncertain script undid another app's `DEL`](bugs/renewal-after-a-script-undid-a-delete.md)
+- [A renewed counter lacked the increments that had expired on the other side](bugs/renewed-counter-lacked-expired-increments.md)
 - [A renewed counter lost to the count that followed its expiry](bugs/renewed-counter-lost-to-a-new-count.md)
+- [A renewed field's count lost to the one that followed its expiry](bugs/renewed-fields-count-was-replaced.md)
 - [A renewed hash came back without a field](bugs/renewed-hash-came-back-without-a-field.md)
 - [A renewed stream's reader got its entries again (partly open)](bugs/renewed-stream-repeated-its-entries.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)

@@ -10,7 +10,7 @@
 
 **Test.** `TestCountsThatBeganAfterDifferentDeadlinesAddUp` and `TestOnlyARenewalThatNoEndHasSeenKeepsACounter`.
 
-**Cost.** It needs feature level 2. A counter that has expired before is a byte larger for each of up to five origins. The north's increments that had expired are not in the sum, and no conflict says so.
+**Cost.** It needs feature level 2. A counter that has expired before is a byte larger for each of up to five origins. The north's increments that had expired were not in the sum, until [a later fix](renewed-counter-lacked-expired-increments.md).
 
 **Rejected on paper.**
 

@@ -7,18 +7,24 @@
 **Causes.**
 
 1. A node put every write but a plain `SET`, `DEL`, increment or deadline in one class, which it took as harmless to edits and to members.
-2. The host answers a script's key with "skipped", so every script passed for a rival that had failed.
+2. A write that came last asked for conflicts only if it had found a rival, and that was still connected.
 3. Three ways out of `beneathRivals` ran the command last without asking what that would undo. Any refused write on the node led there.
 4. A write that had waited in its node asked for no conflicts, unless its connection had also been silent.
 
-**Fix.** One function, `Rivals.Undoes`, says whether an op could undo a later write and leave no trace. Each command that comes last passes it, and is left out whole if so. A trim alone is taken off its command. A departed client's write that has waited keeps what it replaces of other nodes' as a conflict. Reads are no longer rivals.
+**Fix.** `guard/undoing.go` says what a write would do to its rivals if it came last. Each command that comes last passes it.
 
-It applies only to a rival that was surely sent after the command had come. The first draft also took rivals from the silence before it. That would have dropped a rested client's last write whenever any script had touched its key, with nothing out of order.
+- If it may replace a rival's value, the host keeps that as a conflict. So it does with other nodes' values, if the write has waited in its node.
+- If it would undo a delete, or change a collection that has been replaced, it is left out whole.
+- A trim alone is taken off its command.
+
+That holds only for a rival that was surely sent after the command had come. Reads are no longer rivals.
+
+**The first fix caused a worse bug.** It left a command out whenever a script on its key had got ahead, and a script after any write. I had guessed that writes seldom pass each other. But a pipeline's scripts start one by one, so clients that send and close pass each other all the time. A model-run tester of that fix lost 514 of 600 counting scripts, with no fault (`commands-run/parallel-closed-scripts-are-dropped`). Scripts are now no ground for leaving anything out, and none of the 600 is lost.
 
 **Not built.** The host could skip just the members that the rival wrote. It would need a new field in each request, and cannot tell the rival's writes from the same pipeline's earlier ones.
 
-**Tests.** `undoing_test.go` and `TestTheHostLearnsWhenADelayedWriteOfADepartedClientWasSent`, all seen to fail. In the matrix, no pair on one node now erases a saved value.
+**Tests.** `undoing_test.go` and `TestTheHostLearnsWhenADelayedWriteOfADepartedClientWasSent`. In the matrix, no pair on one node now erases a saved value.
 
-**Cost.** A departed client's command is left out if a script on its key gets ahead of it, even if they touch different members. Only the script was confirmed. A write in order pays one comparison.
+**Cost.** Clients that send and close can leave conflicts where their writes pass each other. A stream can stay over its `MAXLEN` until the next add. A node remembers 48 bytes more for each of its last 32,768 keys.
 
-**Left.** An add that comes last puts back a member that a range's removal took, or a hash that another node deleted (`sessions/closed-add-returns-after-a-removal`). In one run the removal is the app's next write, and the add must go. In another it is a worker's that has emptied its queue, and the job must stay. The nodes see the same in both. Two pairs of the tester's cases moved to that case.
+**Left.** After a script, the earlier write still wins, with the later value as a conflict. An add that comes last puts back a member that a removal took (`sessions/closed-add-returns-after-a-removal`). In one run the removal is the app's next write, and the add must go. In another it is a worker's that has emptied its queue, and the job must stay. The nodes see the same in both. Three pairs of the tester's cases moved to that case.

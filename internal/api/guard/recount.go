@@ -39,7 +39,6 @@ type followedWrite struct {
 	kind  int
 	delta int64
 	pops  bool
-	maybe bool // it is a script's key, and no answer says whether that was written
 	taken atomic.Pointer[taking]
 	ended atomic.Uint64 // its number, and below that its certainty
 }
@@ -69,7 +68,6 @@ func (r *recounts) add(key uint64, conn int64, at time.Duration, op *record.Op) 
 	n := &r.last[r.next%lastFollowed]
 	r.droppedAt = max(r.droppedAt, n.at)
 	n.key, n.conn, n.at, n.kind, n.delta = key, conn, at, kindOf(op), op.Delta
-	n.maybe = op.Kind == record.Declare
 	if n.pops = op.Kind == record.Remove && op.WantOld; n.pops {
 		r.poppedAt = max(r.poppedAt, at)
 	}
@@ -92,7 +90,7 @@ func (r *Rivals) Ended(number uint64, ops []record.Op, results []record.Result, 
 			n, pending := &r.last[number%lastFollowed], number<<certaintyBits|uint64(Pending)
 			if uncertain {
 				ended = Unsure
-			} else if len(results) == len(ops) && guarded <= 0 && (results[i].Status == record.Applied || ops[i].Kind == record.Declare) {
+			} else if len(results) == len(ops) && guarded <= 0 && results[i].Status == record.Applied {
 				if ended = Sure; ops[i].Kind == record.Remove && n.ended.Load() == pending {
 					n.taken.Store(takingOf(&results[i]))
 				}
@@ -106,8 +104,7 @@ func (r *Rivals) Ended(number uint64, ops []record.Op, results []record.Result, 
 
 // Recount gives what other connections of the machine have done to op's key since some time.
 // While it is Pending, their next writes of the key wait, until Release.
-// A script counts only if it came after op, which was sent by a later time, and if op does more than add.
-func (r *Rivals) Recount(w Writer, op *record.Op, since, by time.Duration) (ahead Ahead, certainty Certainty) {
+func (r *Rivals) Recount(w Writer, op *record.Op, since time.Duration) (ahead Ahead, certainty Certainty) {
 	key := w.keyOf(op)
 	writes, known := r.find(key)
 	if !known || writes.replaced(w, since) || r.last == nil || r.droppedAt > max(0, since) {
@@ -116,7 +113,7 @@ func (r *Rivals) Recount(w Writer, op *record.Op, since, by time.Duration) (ahea
 	for i := range r.last {
 		n := &r.last[i]
 		ended := n.certainty()
-		if n.key != key || n.conn == w.Conn || n.at <= since || ended == failed || n.maybe && (n.at <= by || op.Kind.Adds()) {
+		if n.key != key || n.conn == w.Conn || n.at <= since || ended == failed {
 			continue
 		}
 		switch certainty = max(certainty, ended); {
@@ -142,7 +139,7 @@ func (r *recounts) hold(key uint64, w Writer) {
 }
 
 func (l *lastWrites) replaced(w Writer, since time.Duration) bool {
-	return l[set].conn != w.Conn && l[set].at > since || l[deleted].conn != w.Conn && l[deleted].at > since
+	return l.has(w, since, set, deleted)
 }
 
 // Unsaved notes that some write has just been refused, or ended uncertain. Any goroutine may call it.

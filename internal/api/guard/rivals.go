@@ -2,6 +2,7 @@ package guard
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"atoll/internal/data/record"
@@ -31,7 +32,9 @@ const (
 	set
 	timed     // given a deadline, or rid of one
 	tried     // written from what the host has read
-	rewritten // likewise, and any of its value or members may have been replaced or removed
+	rewritten // likewise, and all of it has been replaced
+	taken     // deleted on a condition, or for its value
+	edited    // by a script or a SETRANGE, in a part that the node does not know
 	kinds
 )
 
@@ -39,6 +42,11 @@ const (
 type lastWrites [kinds]struct {
 	conn int64
 	at   time.Duration
+}
+
+// has reports whether another connection has sent a write of some kinds since some time.
+func (l *lastWrites) has(w Writer, since time.Duration, kinds ...int) bool {
+	return slices.ContainsFunc(kinds, func(kind int) bool { return l[kind].conn != w.Conn && l[kind].at > since })
 }
 
 var keySeed = maphash.MakeSeed()
@@ -53,11 +61,13 @@ func kindOf(op *record.Op) int {
 		return timed
 	case record.Del:
 		if op.Cond == record.Derived || op.Cond == record.IfEqual || op.WantOld {
-			return rewritten
+			return taken
 		}
 		return deleted
-	case record.SetRange, record.Copy, record.Gather, record.Declare:
+	case record.Copy, record.Gather:
 		return rewritten
+	case record.SetRange, record.Declare:
+		return edited
 	case record.Append, record.Read, record.Require,
 		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Script,
 		record.AddEntry, record.OnStream:
@@ -71,7 +81,7 @@ func kindOf(op *record.Op) int {
 
 // onlyLooks reports whether an op leaves nothing that an earlier write could undo.
 func onlyLooks(op *record.Op) bool {
-	return op.Kind == record.Read || op.Kind == record.Select || op.Kind == record.Require || op.Kind == record.ListShares || op.Kind == record.Script
+	return op.Kind == record.Read || op.Kind == record.Select || op.Kind == record.Require || op.Kind == record.ListShares
 }
 
 // Note takes writes that are starting, and that were sent by some time. It gives a number for Ended.
@@ -109,7 +119,11 @@ func (r *Rivals) age() {
 	}
 	for key, writes := range r.old {
 		if _, renewed := r.young[key]; !renewed {
-			r.forgotten.add(key, max(writes[counted].at, writes[deleted].at, writes[set].at, writes[timed].at, writes[tried].at, writes[rewritten].at))
+			var at time.Duration
+			for _, last := range writes {
+				at = max(at, last.at)
+			}
+			r.forgotten.add(key, at)
 		}
 	}
 	clear(r.old)

@@ -7,28 +7,46 @@ import (
 	"atoll/internal/data/stream"
 )
 
-// Undoes reports whether op, if it came last, could undo a write that another connection has sent since some time, and leave no conflict.
-// Only a value that is replaced leaves one, so a removal that is reversed does not, and nor does an edit of a new value.
+// A write that cannot be put before its rivals comes last. These say what that would do to those that were sent since some time.
+
+// Undoes reports whether op would leave no trace of one: only a value that is replaced stays as a conflict.
+// A script is no ground, since most only read or count. Nor is a removal for its value, if op only adds: the next will take that.
 func (r *Rivals) Undoes(w Writer, op *record.Op, since time.Duration) bool {
-	if r.latest <= since || !op.Kind.ChangesValue() || op.Kind.Adds() || op.Kind.MovesStock() || op.Cond == record.IfVersion {
+	if r.latest <= since || !replaces(op) {
 		return false
 	}
 	writes, _ := r.find(w.keyOf(op))
-	later := func(kind int) bool { return writes[kind].conn != w.Conn && writes[kind].at > since }
+	later := func(kinds ...int) bool { return writes.has(w, since, kinds...) }
 	if op.Kind.ForStream() && later(tried) {
 		if _, trims := stream.WithoutTrim(op.Value); trims {
 			return true
 		}
 	}
-	switch kind := op.Kind; {
-	case kind == record.OnStream: // it adds no entry
+	switch op.Kind {
+	case record.OnStream, record.Del:
 		return false
-	case kind == record.Del:
-		return later(rewritten)
-	case kind == record.Set, kind == record.SetScore, kind == record.Copy, kind == record.Gather:
-		return later(rewritten) || later(deleted)
-	case kind == record.Declare, kind == record.SetRange, kind == record.Remove && op.WantOld: // a pop may take any member
-		return later(rewritten) || later(deleted) || later(set) || later(tried) || later(counted) || later(timed)
+	case record.Set, record.SetScore, record.Copy, record.Gather:
+		return later(deleted, taken)
+	case record.Declare:
+		return later(deleted, set, taken)
+	case record.Open, record.AddEntry:
+		return later(deleted, set, rewritten)
 	}
-	return later(rewritten) || later(deleted) || later(set)
+	return later(deleted, set)
+}
+
+// MayReplace reports whether op may replace what one has written, though Last takes the two for harmless.
+func (r *Rivals) MayReplace(w Writer, op *record.Op, since time.Duration) bool {
+	if r.latest <= since || !replaces(op) {
+		return false
+	}
+	writes, _ := r.find(w.keyOf(op))
+	if op.Kind == record.SetRange {
+		return writes.has(w, since, rewritten, edited, counted, tried)
+	}
+	return writes.has(w, since, rewritten, edited)
+}
+
+func replaces(op *record.Op) bool {
+	return op.Kind.ChangesValue() && !op.Kind.Adds() && !op.Kind.MovesStock() && op.Cond != record.IfVersion
 }

@@ -66,7 +66,7 @@ func TestAWriteGoesBeneathADeadlineThatGotAhead(t *testing.T) {
 	var rivals guard.Rivals
 	expire := []record.Op{{Kind: record.Expire, Key: key, Timing: record.After, Delta: 1000}}
 	rivals.Ended(rivals.Note(guard.Writer{Conn: 1}, expire, time.Hour), expire, make([]record.Result, 1), false)
-	ahead, certainty := rivals.Recount(guard.Writer{Conn: 2}, &set, time.Minute, time.Minute)
+	ahead, certainty := rivals.Recount(guard.Writer{Conn: 2}, &set, time.Minute)
 	if certainty != guard.Sure {
 		t.Fatalf("its certainty is %v", certainty)
 	}

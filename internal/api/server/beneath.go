@@ -77,7 +77,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		}
 		ahead, certainty := guard.Ahead{}, guard.Sure
 		if may, _ := c.overtaken(f, &op); may {
-			ahead, certainty = rivals.Recount(f.sent.Writer, &op, since, f.sent.by)
+			ahead, certainty = rivals.Recount(f.sent.Writer, &op, since)
 		}
 		if certainty == guard.Sure && ahead.Spares(&op) {
 			kept = append(kept, op)
@@ -102,7 +102,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		case certainty != guard.Sure && op.Kind.Counts() && len(ops) > 1: // the rival may have failed, or built on the old count
 			kept = append(kept, op)
 		default:
-			later, _ := rivals.Recount(f.sent.Writer, &op, sentAfter, f.sent.by)
+			later, _ := rivals.Recount(f.sent.Writer, &op, sentAfter)
 			beneath := ahead.Beneath(nil, op)
 			unsure, cut = unsure || later != ahead, cut || certainty != guard.Sure || beneath == nil
 			if reordered = true; certainty == guard.Sure {
@@ -144,7 +144,7 @@ func (c *conn) undoesLater(f *flight, op *record.Op) bool {
 	if !c.server.rivals.Undoes(f.sent.Writer, op, f.sent.by) {
 		return false
 	}
-	ahead, certainty := c.server.rivals.Recount(f.sent.Writer, op, f.sent.by, f.sent.by)
+	ahead, certainty := c.server.rivals.Recount(f.sent.Writer, op, f.sent.by)
 	return certainty != guard.Sure || ahead != guard.Ahead{}
 }
 

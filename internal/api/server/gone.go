@@ -203,7 +203,7 @@ func (c *conn) settle(f *flight) bool {
 func (c *conn) awaitsRivals(f *flight) (pending, changed bool) {
 	for i := range f.request.Ops {
 		if may, _ := c.overtaken(f, &f.request.Ops[i]); may {
-			ahead, certainty := c.server.rivals.Recount(f.sent.Writer, &f.request.Ops[i], f.sent.quietSince, f.sent.by)
+			ahead, certainty := c.server.rivals.Recount(f.sent.Writer, &f.request.Ops[i], f.sent.quietSince)
 			pending, changed = pending || certainty == guard.Pending, changed || certainty != guard.Sure || ahead != guard.Ahead{}
 		}
 	}

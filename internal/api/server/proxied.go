@@ -51,6 +51,11 @@ func (c *conn) heldSince(f *flight) (since time.Duration, own bool) {
 	} else if f.gone { // that write may be on another node
 		since = c.sentBy(f)
 	}
+	for i := range f.request.Ops {
+		if c.server.rivals.MayReplace(f.sent.Writer, &f.request.Ops[i], f.sent.by) {
+			since, own = min(cmp.Or(since, f.sent.by), f.sent.by-briefBurst), true
+		}
+	}
 	for i := 0; i < len(f.request.Ops) && (f.contested || f.sent.opening); i++ {
 		// A proxy may connect only once it passes the write on. A rival that has closed too is rather the last of a series of scripts.
 		rival, at := c.server.rivals.Last(f.sent.Writer, &f.request.Ops[i])

@@ -10,19 +10,17 @@ import (
 	"atoll/internal/island/order"
 )
 
+const script = "EVAL return(1) 1 k"
+
 func opCount(command string) int {
 	ops, _ := OpsOf(bytes.Fields([]byte(command))...)
 	return len(ops)
 }
 
 func TestADepartedClientsCommandUndoesNoLaterWriteWithoutATrace(t *testing.T) {
-	const script = "EVAL return(1) 1 k"
 	for _, pair := range [][2]string{
-		{"HSET k f old", script}, {"HDEL k f", script}, {"XADD k * f old", script}, {"APPEND k old", script}, {"EXPIRE k 1", script},
-		{"SET k old", script}, {"MSET k old j old", script}, {script, script},
-		{"HSET k f old", "RENAME draft k"}, {"HSET k f old", "RENAME k done"}, {"SADD k old", "SUNIONSTORE k a b"},
-		{"SETRANGE k 0 old", "SET k new XX"}, {"SETRANGE k 0 old", "INCR k"}, {"APPEND k old", "GETSET k new"},
-		{"MSET k old j old", "GETDEL k"}, {script, "HDEL k f"}, {script, "INCR k"}, {"ZPOPMIN k", "ZADD k 1 job"},
+		{"HSET k f old", "RENAME draft k"}, {"SADD k old", "SUNIONSTORE k a b"}, {"XADD k * f old", "COPY draft k REPLACE"},
+		{"MSET k old j old", "GETDEL k"}, {script, "GETDEL k"}, {script, "RENAME k done"},
 	} {
 		t.Run(fmt.Sprint(pair), func(t *testing.T) {
 			t.Parallel()
@@ -36,17 +34,30 @@ func TestADepartedClientsCommandUndoesNoLaterWriteWithoutATrace(t *testing.T) {
 	}
 }
 
+func TestADepartedClientsCommandThatComesLastKeepsWhatItReplaces(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"HSET k f old", script}, {"HDEL k f", script}, {"APPEND k old", script}, {script, script}, {script, "HSET k f new"},
+		{"SETRANGE k 0 old", "SET k new XX"}, {"SETRANGE k 0 old", "INCR k"}, {"SETRANGE k 0 old", "SETRANGE k 0 new"},
+	} {
+		t.Run(fmt.Sprint(pair), func(t *testing.T) {
+			t.Parallel()
+			if ops := handedOver(t, pair[0], pair[1], order.Saved, true); len(ops) != opCount(pair[0]) || !ops[0].Spared.OwnNodes {
+				t.Errorf("it has become %+v", ops)
+			}
+		})
+	}
+}
+
 func TestADepartedClientsCommandRunsIfItCanUndoNothing(t *testing.T) {
-	const script = "EVAL return(1) 1 k"
 	for _, c := range []struct {
 		command, rival string
 		gotAhead       bool
 	}{
-		{"HSET k f old", "HSET k g new", true}, {"XADD k * f old", "XADD k * f new", true}, {"APPEND k old", "APPEND k new", true},
-		{"INCR k", script, true}, {"XACK k g 1-1", script, true}, {"HSET j f old", script, true},
-		{script, "ATOLL.EXEC 2 GET k 3 SET j 1", true}, {"SET k old", "ATOLL.EXEC 2 GET k 3 SET j 1", true},
+		{"HSET k f old", "HSET k g new", true}, {"XADD k * f old", "XADD k * f new", true}, {"APPEND k old", "GETSET k new", true},
+		{"HINCRBY k f 1", script, true}, {"ATOLL.EXEC 2 INCR k 3 EXPIRE k 9", script, true}, {script, "INCR k", true},
+		{"SADD k job", "RENAME k batch", true}, {"SET k old", "ATOLL.EXEC 2 GET k 3 SET j 1", true},
 		// These rivals may have been answered before the command was sent.
-		{"HSET k f old", script, false}, {"SET k old", script, false}, {"APPEND k old", "SET k new XX", false}, {script, "HDEL k f", false},
+		{"HSET k f old", "RENAME draft k", false}, {script, "GETDEL k", false},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
@@ -59,7 +70,7 @@ func TestADepartedClientsCommandRunsIfItCanUndoNothing(t *testing.T) {
 
 // The node cannot tell whose write was refused, so the DEL may have been saved.
 func TestAnotherAppsRefusalLetsNoDepartedClientUndoADelete(t *testing.T) {
-	for _, command := range []string{"HSET k f old", "XADD k * f old", "EVAL return(1) 1 k"} {
+	for _, command := range []string{"HSET k f old", "XADD k * f old", script} {
 		f := start(t, Config{})
 		f.upgraded.Store(true)
 		f.server.rivals.Unsaved(f.Now())

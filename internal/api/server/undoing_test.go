@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"atoll/internal/data/record"
@@ -34,6 +35,28 @@ func TestADepartedClientsCommandUndoesNoLaterWriteWithoutATrace(t *testing.T) {
 	}
 }
 
+// behindItsPipeline gives the ops of a departed client's command that has waited behind a read, while a rival was saved.
+func behindItsPipeline(t *testing.T, command, rival string) []record.Op {
+	f := start(t, Config{})
+	f.upgraded.Store(true)
+	f.stall()
+	leaver, app := f.dial(), f.dial()
+	leaver.send("SET a 1", "MGET a k", command)
+	f.awaitOps(1)
+	first := f.takeWaiting()
+	leaver.Close()
+	app.send(rival)
+	f.awaitOps(opCount(rival))
+	f.takeWaiting().Done(order.Outcome{Results: make([]record.Result, opCount(rival))})
+	f.mu.Lock()
+	f.saveLocked(first)
+	f.mu.Unlock()
+	f.awaitOps(opCount(command))
+	last := f.takeWaiting()
+	defer last.Done(order.Outcome{Fate: order.Refused})
+	return slices.Clone(last.Ops)
+}
+
 func TestADepartedClientsCommandThatComesLastKeepsWhatItReplaces(t *testing.T) {
 	for _, pair := range [][2]string{
 		{"HSET k f old", script}, {"HDEL k f", script}, {"APPEND k old", script}, {script, script}, {script, "HSET k f new"},
@@ -41,7 +64,7 @@ func TestADepartedClientsCommandThatComesLastKeepsWhatItReplaces(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(pair), func(t *testing.T) {
 			t.Parallel()
-			if ops := handedOver(t, pair[0], pair[1], order.Saved, true); len(ops) != opCount(pair[0]) || !ops[0].Spared.OwnNodes {
+			if ops := behindItsPipeline(t, pair[0], pair[1]); len(ops) != opCount(pair[0]) || !ops[0].Spared.OwnNodes {
 				t.Errorf("it has become %+v", ops)
 			}
 		})

@@ -13,3 +13,13 @@
 **Test.** `TestAnEntryThatACutMergeKeptAwayIsNotErasedUnseen` ends a stream in eleven ways. Five lost the entry without the fix: those that end in a `DEL` or `EXPIRE 0` of a stream. `TestEverySavedWriteOutlastsCutMerges` accounts for every write in random tales whose merges bring only heads. It found this bug once in 10,000 tales, and [one more](head-ahead-of-its-history-lost-a-member.md). With both fixes, 40,000 lost nothing. The case is `record/del-after-a-cut-merge-erases-unseen-entries`.
 
 **Cost.** A chore's head grows by one range for each log that has tended it, until an app's next write. If the stream was deleted and made anew, the unseen entries are now conflicts, as a set's members are. Before, they were in the new stream if a chore had happened to run.
+
+## Beside a renewal or a removal
+
+A model-run tester of this fix found the same loss in sets and sorted sets, if site b sent `EXPIRE` or `SREM` after the cut. Such a head named only the last write that had added members. The `DEL` had seen that one, so the head counted as empty, and its rows were neither shown nor listed.
+
+**Fix.** It now names all the records that may have added members (`lastAdds`, in `internal/data/record/hollow.go`). The member stays in the set.
+
+**Test.** `TestAnUnseenMemberOutlastsADelBesideItsOwnSitesRenewal` failed without it. The case is `record/del-and-far-renewal-erase-unseen-members`.
+
+**Cost.** After a removal or a new deadline, a head has its live records twice. As beside an add, a member of the spared records comes back even if the deleting side had got it.

@@ -17,7 +17,7 @@ type extent struct {
 	deletedAt              int64             // a hash's earlier bases, or a set's earlier rows, have lost to a delete: a string's, or one that followed an uncertain write
 	tends                  frontier.Frontier // the write that a chore has added its rows to; see tended.go
 	chores                 frontier.Frontier // the records of those rows
-	adds                   frontier.Frontier // the last writes that may have added members, unless its own write did; see hollow.go
+	adds                   frontier.Frontier // the records that may have added members, unless its own write did; see hollow.go
 	upgraded               bool              // it was written at feature level 2
 	vacated                bool              // see vacated.go
 

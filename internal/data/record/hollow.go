@@ -23,7 +23,7 @@ func (a *base) lastEvent() Event {
 	return Event(a.value[len(headMark)] & eventBits)
 }
 
-// A removal or a change of deadline adds no member. So from feature level 2 its head names the last writes that may have.
+// A removal or a change of deadline adds no member. So from feature level 2 its head names the records that may have.
 // If a DEL has seen those, the head has no member left. It must then neither keep its key in being, nor give its deadline to a new collection.
 
 // lastAdds is what the next write of s names so.
@@ -32,7 +32,7 @@ func (s State) lastAdds() (adds frontier.Frontier) {
 		if a := &s.siblings[i]; len(a.base.extent().adds) > 0 {
 			adds = adds.Union(a.base.extent().adds)
 		} else if a.base.kind != TypeString {
-			adds = adds.Add(only(a.Dot))
+			adds = adds.Union(a.base.extent().live).Add(only(a.Dot)) // a DEL can see this write, and spare earlier ones
 		}
 	}
 	return adds

@@ -102,3 +102,15 @@ func TestAStreamWhoseRowsWereAllWrittenOffIsOnlyVacated(t *testing.T) {
 		t.Errorf("it shows %d; %s", shown, problem)
 	}
 }
+
+// Site b's last write adds no member, and stands on an add that the DEL has seen.
+func TestAnUnseenMemberOutlastsADelBesideItsOwnSitesRenewal(t *testing.T) {
+	for _, kind := range []string{" hash", " zset"} {
+		for _, last := range []string{"b EXPIRE 999", "b remove T h", "b put T i; b remove T i"} {
+			story := strings.ReplaceAll("b put T f; b put T h; a put T g; a glimpses b; a put T g; b glimpses a; "+last+"; a DEL", " T", kind)
+			if _, problem := tellToTheHeal(strings.Split(story, ";")); problem != "" {
+				t.Errorf("%s, after %s", problem, story)
+			}
+		}
+	}
+}

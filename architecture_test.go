@@ -2,6 +2,7 @@
 package atoll
 
 import (
+	"cmp"
 	"go/ast"
 	"go/parser"
 	"go/token"
@@ -135,12 +136,28 @@ func TestTheFilesThatThePageNamesExist(t *testing.T) {
 	}
 }
 
-// To make one, Linux locks the process's memory and waits for every core. See journal/bugs/huge-pages-froze-a-node.md.
-func TestTheProductAsksForNoHugePages(t *testing.T) {
+// To make one, Linux can stop a process for seconds. See journal/bugs/huge-pages-froze-a-node.md.
+// So nothing collapses pages, and the only way to the other advice is the first step of node.Run, when no port is open.
+func TestARunningNodeAsksForNoHugePages(t *testing.T) {
+	usedOnlyBy := map[string]string{"MADV_COLLAPSE": "nothing", "MADV_HUGEPAGE": "fillWithHugePages", "fillWithHugePages": "enlargeHeap", "enlargeHeap": "Run"}
 	for name, file := range productFiles(t) {
-		for node := range ast.Preorder(file) {
-			if id, ok := node.(*ast.Ident); ok && (id.Name == "MADV_COLLAPSE" || id.Name == "MADV_HUGEPAGE") {
-				t.Errorf("%s uses %s", name, id.Name)
+		for _, decl := range file.Decls {
+			var user *ast.Ident
+			var firstStep ast.Stmt
+			for node := range ast.Preorder(decl) {
+				switch node := node.(type) {
+				case *ast.FuncDecl:
+					if user = node.Name; node.Body != nil && len(node.Body.List) > 0 {
+						firstStep = node.Body.List[0]
+					}
+				case *ast.ValueSpec:
+					user = cmp.Or(user, node.Names[0])
+				case *ast.Ident:
+					only, guarded := usedOnlyBy[node.Name]
+					if guarded && node != user && (user == nil || user.Name != only || only == "Run" && node.Pos() != firstStep.Pos()) {
+						t.Errorf("%s: %v uses %s", name, user, node.Name)
+					}
+				}
 			}
 		}
 	}

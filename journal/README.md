@@ -161,6 +161,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [What ordering costs the host](decisions/cheap-host.md)
 - [One beat, sized by its events](decisions/beats.md)
 - [Cold passes: huge pages for a crowded cache, and what else is left](decisions/cold-passes.md)
+- [Huge pages only at the start](decisions/huge-pages-at-the-start.md)
 - [The last cuts in processor time, and where the peaks of memory come from](decisions/last-cuts.md)
 
 ### The test bench

@@ -59,6 +59,7 @@ type Config struct {
 // Run serves until ctx ends or the node meets a fatal error. It calls started,
 // on another goroutine, once the folder is replayed and the ports are open.
 func Run(ctx context.Context, cfg Config, started func()) error {
+	enlargeHeap()
 	respAddr, httpAddr, err := appAddresses(cfg)
 	if err != nil {
 		return err

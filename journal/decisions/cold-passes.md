@@ -1,6 +1,6 @@
 # Cold passes: what is left to cut on a full machine
 
-Huge pages were later removed, because [making them froze nodes](../bugs/huge-pages-froze-a-node.md).
+Making huge pages in this way [froze nodes](../bugs/huge-pages-froze-a-node.md), so a node now gets them [only as it starts](huge-pages-at-the-start.md).
 
 **Problem.** `tidewater` took 10.7 cores on its caches and 10.1 on its keepers, against goals of 7 and 6. **Both goals are still missed.** Nothing here was run at full size.
 

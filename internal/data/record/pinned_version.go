@@ -24,7 +24,7 @@ func (s State) pinnedVersion(winner *Sibling) string {
 	if top.isRaisedString() { // see tieBreak
 		top = base{stamp: top.rank()}
 	}
-	return top.versionPrefix() + pinnedMark + strings.Join(places, "_") + "-" + own
+	return string(top.appendPrefix(nil)) + pinnedMark + strings.Join(places, "_") + "-" + own
 }
 
 // place sorts as bases compare, and then by the writes on one base.

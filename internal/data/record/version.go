@@ -1,6 +1,10 @@
 package record
 
-import "fmt"
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+)
 
 // A version is a rank and, for a counter, its total. The rank is the base and the
 // count of increments on it, and rises whenever a write or a join changes the value.
@@ -67,12 +71,26 @@ func (s *Sibling) version() string {
 	return s.rank() + "-" + string(s.total().appendText(nil))
 }
 
-func (s *Sibling) rank() string { return fmt.Sprintf("%s%016x", s.base.versionPrefix(), s.steps()) }
+func (s *Sibling) rank() string {
+	var room [5 * 17]byte
+	return string(appendHex(s.base.appendPrefix(room[:0]), s.steps()))
+}
 
-func (a *base) versionPrefix() string {
-	var era string
+func (a *base) appendPrefix(b []byte) []byte {
+	b = append(appendHex(b, a.rank()), '-')
+	b = appendHex(append(appendHex(b, uint64(a.dot.Origin)), '-'), a.dot.Seq)
 	if a.era != 0 {
-		era = fmt.Sprintf(".%016x", a.era) // a full stop sorts after a hyphen
+		b = appendHex(append(b, '.'), a.era) // a full stop sorts after a hyphen
 	}
-	return fmt.Sprintf("%016x-%016x-%016x%s-", a.rank(), uint64(a.dot.Origin), a.dot.Seq, era)
+	return append(b, '-')
+}
+
+// appendHex is %016x. Through fmt, versions took a hundredth of a busy mesh's processor time.
+func appendHex[N int64 | uint64](b []byte, n N) []byte {
+	if n < 0 {
+		return fmt.Appendf(b, "%016x", n)
+	}
+	var bytes [8]byte
+	binary.BigEndian.PutUint64(bytes[:], uint64(n))
+	return hex.AppendEncode(b, bytes[:])
 }

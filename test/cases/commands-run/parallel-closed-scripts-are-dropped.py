@@ -8,46 +8,14 @@ and server/beneath.go (lastOrNone) then leaves the command out whole.
 Usage: python3 FILE ATOLL_BINARY [--control]    (in the control the senders wait for their replies)
 """
 
-from concurrent.futures import ThreadPoolExecutor
-from threading import Event
-from typing import Any
-
-from lib.case import CONTROL, conclude, sleep
-from lib.up import Sites, radio, site
-
-NODE, SENDERS, VISITS, EACH = "b-1", 8, 15, 5
-
-
-def count_missing(mesh: Sites, key: str, commands: list[tuple[Any, ...]], readers: int) -> int:
-    done = Event()
-
-    def send(_: int) -> None:
-        for _ in range(VISITS):
-            conn = mesh.conn(NODE)
-            (conn.pipeline if CONTROL else lambda all: conn.send(*all))(commands * EACH)
-            conn.close()
-            sleep(0.01)
-
-    def read() -> None:
-        conn = mesh.conn(NODE)
-        while not done.wait(0.002):
-            conn("EVAL", "return redis.call('GET', KEYS[1])", 1, key)
-
-    with ThreadPoolExecutor(SENDERS + readers) as pool:
-        for _ in range(readers):
-            pool.submit(read)
-        try:
-            list(pool.map(send, range(SENDERS)))
-            sleep(2.5)
-        finally:
-            done.set()
-    return SENDERS * VISITS * EACH - int(mesh.client(NODE).insist("GET", key) or 0)
+from _closers import COUNT, EACH, NODE, SENDERS, VISITS, count_missing, far_mesh
+from lib.case import conclude
 
 
 def test() -> tuple[bool, str]:
-    with Sites([site("a", 64, 32), site("b", 16, 8)], [radio("ab", rtt=40)]) as mesh:
+    with far_mesh() as mesh:
         mesh.client(NODE).insist("SET", "ready", 1)
-        scripts = count_missing(mesh, "s", [("EVAL", "return redis.call('INCR', KEYS[1])", 1, "s")], 0)
+        scripts = count_missing(mesh, "s", [("EVAL", COUNT, 1, "s")], 0)
         counts = count_missing(mesh, "t", [("MULTI",), ("INCR", "t"), ("EXPIRE", "t", 1000), ("EXEC",)], 3)
         return bool(scripts or counts), f"of {SENDERS * VISITS * EACH} each, {scripts} scripts and {counts} transactions never ran"
 

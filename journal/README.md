@@ -555,6 +555,7 @@ By the name of the file.
 - [A renewed counter lacked the increments that had expired on the other side](bugs/renewed-counter-lacked-expired-increments.md)
 - [A renewed counter lost to the count that followed its expiry](bugs/renewed-counter-lost-to-a-new-count.md)
 - [A renewed field's count lost to the one that followed its expiry](bugs/renewed-fields-count-was-replaced.md)
+- [A renewed collection lacked what had expired at a third site](bugs/third-sites-expired-members-stayed-gone.md)
 - [A renewed hash came back without a field](bugs/renewed-hash-came-back-without-a-field.md)
 - [A renewed stream's reader got its entries again (partly open)](bugs/renewed-stream-repeated-its-entries.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)

@@ -290,7 +290,7 @@ func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, h
 	} else if winner.base.kind != t {
 		e.live = nil
 	} else if !winner.exists() { // its removals still count, but are no part of the new collection; see extent.isKeptBy
-		e.expired = e.expired.Union(e.live)
+		e.expired, e.apart = e.expired.Union(e.live), e.apart.Minus(e.live)
 	}
 	e = s.extended(e, w.Dot)
 	e.event, e.upgraded, w.Stamp = event, e.upgraded || op.Pins, max(w.Stamp, s.Stamp())

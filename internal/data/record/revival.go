@@ -24,6 +24,9 @@ func (e *extent) keptBy(other *extent) frontier.Frontier {
 // the old removals, but names their records as expired too.
 func (e *extent) isKeptBy(other *extent) bool { return len(e.keptBy(other).Minus(other.expired)) > 0 }
 
+// isBackIn reports whether other has already brought back, from a third island's expiry, a collection that has expired in e.
+func (e *extent) isBackIn(other *extent) bool { return len(e.keptBy(other).Intersect(other.apart)) > 0 }
+
 // unlessGone is e with no live record if its head has no member, and so keeps nothing.
 func (e extent) unlessGone(head *Sibling) extent {
 	if !head.exists() {
@@ -41,7 +44,7 @@ func (e *extent) deletedSince(other *extent) bool {
 func revived(extents []extent) (back frontier.Frontier) {
 	for _, ended := range extents {
 		for i := range extents {
-			if kept := &extents[i]; ended.isKeptBy(kept) {
+			if kept := &extents[i]; ended.isKeptBy(kept) || ended.isBackIn(kept) {
 				back = back.Union(ended.expired.Minus(kept.expired))
 			}
 		}

@@ -47,12 +47,12 @@ func TestARenewedCountIsWholeBesideOneThatHasBegunSince(t *testing.T) {
 }
 
 // lacksWhatWasRenewed has site b renew a count, while the others count on and let it expire. It fails unless the
-// merge shows every increment from before the first expiry, and lists none. A collection has only two sites.
-func lacksWhatWasRenewed(kind string, r *rand.Rand) (story, problem string) {
+// merge shows every increment from before the first expiry, and lists none.
+func lacksWhatWasRenewed(kind string, three bool, r *rand.Rand) (story, problem string) {
 	add := " add " + kind + " f"
 	steps := []string{"a" + add, "a EXPIRE 99", "b meets a", "c meets a", "a parts", "b parts", "c parts", "b EXPIRE 9999"}
 	site := func(of string) string {
-		if kind != "string" {
+		if !three {
 			of = strings.TrimSuffix(of, "c")
 		}
 		return string(of[r.IntN(len(of))])
@@ -72,7 +72,12 @@ func lacksWhatWasRenewed(kind string, r *rand.Rand) (story, problem string) {
 	steps = append(steps, "a meets b", "a meets c", "a tidies", "a settles", "a tidies")
 	x, problem := tell(steps)
 	want := writeSet(1)<<(1+first) - 1
-	if shown, _ := x.sites["a"].shown(); problem == "" && (shown&want != want || x.sites["a"].listed&want != 0) {
+	shown, _ := x.sites["a"].shown()
+	whole := shown&want == want && x.sites["a"].listed&want == 0
+	if kind != "string" && three { // the rest may be a conflict, or have ended with a later deadline of the key
+		whole = (shown|x.sites["a"].listed)&want == want || shown == 0 && x.sites["a"].listed&1 != 0
+	}
+	if problem == "" && !whole {
 		problem = fmt.Sprintf("it shows %b and lists %b, want %b", shown, x.sites["a"].listed, want)
 	}
 	return strings.Join(steps, "; "), problem
@@ -82,7 +87,7 @@ func TestARenewedCountIsWholeInEveryOrderOfMeetings(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"string", "hash", "zset"} {
 		for seed, found := uint64(0), 0; seed < *histories/50 && found < 3; seed++ {
-			if story, problem := lacksWhatWasRenewed(kind, rand.New(rand.NewPCG(seed, 5))); problem != "" {
+			if story, problem := lacksWhatWasRenewed(kind, seed%2 == 0, rand.New(rand.NewPCG(seed, 5))); problem != "" {
 				t.Errorf("%s, after %s", problem, story)
 				found++
 			}

@@ -106,3 +106,23 @@ func TestAMemberThatHadExpiredIsNoRivalOfOneThatIsDeleted(t *testing.T) {
 }
 
 const ifMended = "this bug is mended, so take it off the known issues"
+
+func TestARenewalBringsBackWhatHasExpiredAtEachOfTwoSites(t *testing.T) {
+	const story = "a put T f; a EXPIRE 9; b meets a; c meets a; b EXPIRE 999; c put T g; a waits 9; c reads; a put T h; "
+	for _, kind := range []string{"hash", "set", "zset", "stream"} {
+		for _, meetings := range []string{"a meets b; a put T i; a meets c", "a meets c; a put T i; a meets b", "a meets b; b meets a; b put T i; c meets b; a meets c"} {
+			x, problem := tell(strings.Split(strings.ReplaceAll(story+meetings, " T", " "+kind), ";"))
+			if shown, _ := x.sites["a"].shown(); problem != "" || shown != 15 {
+				t.Errorf("after %q the %s shows %d; %s", meetings, kind, shown, problem)
+			}
+		}
+	}
+}
+
+func TestARenewedHashThatWasEmptiedBringsNothingBack(t *testing.T) {
+	const story = "a put hash f; a EXPIRE 9; b meets a; c meets a; b EXPIRE 999; c put hash g; a waits 9; c reads; a put hash h; a meets b; "
+	x, problem := tell(strings.Split(story+"a remove hash f; a remove hash h; a put hash i; a meets c", ";"))
+	if shown, _ := x.sites["a"].shown(); problem != "" || shown != 8 {
+		t.Errorf("it shows %d; %s", shown, problem)
+	}
+}

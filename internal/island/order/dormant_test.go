@@ -165,3 +165,31 @@ func TestAnIDCountsOnceInARenewedCount(t *testing.T) {
 		}
 	}
 }
+
+// Only one island ever writes, so nothing renews what has gone. The others bring old copies back, and take turns as its host.
+func TestNoCountWakesWithoutARenewal(t *testing.T) {
+	t.Parallel()
+	for seed := range *histories / 10 {
+		r, host := rand.New(rand.NewPCG(seed, 6)), "a"
+		kind := []string{"string f", "hash f", "zset f"}[seed%3]
+		choices := []string{"add " + kind, "add " + kind, "add " + kind, "put " + kind, "EXPIRE 1", "EXPIRE 1", "DEL", "remove " + kind,
+			"put hash g", "parts", "rejoins", "packs", "tidies", "settles", "frees", "meets b", "meets c", "moves"}
+		x, _ := tell(nil)
+		var story []string
+		var was, gone writeSet
+		for range 45 {
+			steps := []string{host + " " + choices[r.IntN(len(choices))]}
+			if next := string("abc"[r.IntN(3)]); strings.HasSuffix(steps[0], "moves") {
+				steps[0], host = next+" meets "+host, next
+			}
+			for _, step := range append(steps, host+" reads") {
+				story = append(story, step)
+				x.run(strings.Fields(step))
+			}
+			shown, _ := x.sites[host].shown()
+			if gone, was = gone|was&^shown, shown; shown&gone != 0 {
+				t.Fatalf("%b is back, after %s", shown&gone, strings.Join(story, "; "))
+			}
+		}
+	}
+}

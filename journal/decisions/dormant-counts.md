@@ -24,4 +24,8 @@ A string's window wakes when a renewal of its era comes, or when the value has a
 - A key keeps 32 windows, the oldest 16 and the newest 16. With no bound, a dead node beside a flapping one would grow a limiter for ever.
 - A member's later windows that expired in the split are left out, as a string's are, unless another parting fell between. It then comes back with them, as [its collection does](revival.md).
 - With three sites, a member's count can be a conflict, or repeat a part of the total in one. That takes two sides that each let it expire twice.
-- A new count on a key that was last written several [rounds of freeing](../../docs/merging.md#deleted-keys) ago has a blank base. By the code, the renewed value is then still a conflict.
+- If a key was idle for several rounds of freeing, and the host changes between its expiry and the new count, the renewed value is still a conflict. See below.
+
+## An idle key
+
+A count on a marker that was last written several [rounds of freeing](../../docs/merging.md#deleted-keys) ago takes a blank base, since another host may have freed it. That base beat the renewed value. Now, while a node is away, a marker from the host's own log that is not in its floor goes on in a new era: no other floor can have it. Dating every marker by its deadline would cover a change of host too, but would delay the freeing of every expired key. It was not built.

@@ -75,6 +75,12 @@ func (f *Floor) baseFor(s *Sibling) *Sibling {
 	return &Sibling{base: blank}
 }
 
+// cannotFree reports whether s is an expiry's marker that no island can have freed, however old its value. Another
+// host's floor may be ahead of f, but has a record of this log only if its own host, which has f, has put it there.
+func (f *Floor) cannotFree(s *Sibling, log frontier.Origin) bool {
+	return f != nil && s.life.did(ended) && s.Dot.Origin == log && f.whole() && !f.Records.Has(s.Dot)
+}
+
 // absorbs reports whether the increments on a lesser base count on a.
 func (a *base) absorbs(lesser *base) bool {
 	seq := int64(a.dot.Seq &^ strictBlank)

@@ -267,7 +267,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	var replacedRows frontier.Frontier
 	switch {
 	case op.Kind == Incr:
-		winner = op.baseFor(winner)
+		winner = op.baseFor(winner, w.Dot.Origin)
 		if in.siblings[0] = winner.incremented(op, w, in.tallies[:0]); op.pinFloor() != 0 && IsRow(op.Key) {
 			in.siblings[0].pinCount(op.Floor, winner)
 		} else if op.ValueFloor != 0 {

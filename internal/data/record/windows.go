@@ -91,9 +91,13 @@ func (s *Sibling) spentAtEnd() *spent {
 	return s.base.spent.with(ended)
 }
 
-// baseFor is the sibling that the increment op of s builds on.
-func (op *Op) baseFor(s *Sibling) *Sibling {
-	next := op.Under.baseFor(s)
+// baseFor is the sibling that the increment op of s builds on, in some log.
+func (op *Op) baseFor(s *Sibling, log frontier.Origin) *Sibling {
+	under := op.Under
+	if op.Windows && op.Parting != 0 && under.cannotFree(s, log) { // a blank base would beat another island's renewal
+		under = NoFloor
+	}
+	next := under.baseFor(s)
 	if op.Windows && s.base.precedes(&next.base) {
 		next.base.spent = op.spentAfter(s)
 	}

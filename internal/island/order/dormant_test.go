@@ -12,6 +12,7 @@ import (
 // Each wants the increments that site a shows and lists at the end, as sums of their bits.
 func TestARenewedCountIsWholeBesideOneThatHasBegunSince(t *testing.T) {
 	const ends, parted = "a EXPIRE 3; a waits 9; a reads; ", "a parts; b parts; c parts; "
+	const idle = "a put T; a EXPIRE 99; a waits 9; a settles; " + parted
 	const renewed = "b meets a; c meets a; b EXPIRE 999; "
 	for _, c := range []struct {
 		name, types, steps string
@@ -27,6 +28,8 @@ func TestARenewedCountIsWholeBesideOneThatHasBegunSince(t *testing.T) {
 		{"a third site has let it expire", "string", parted + "a put T; a EXPIRE 9; " + renewed + "c add T; a waits 9; c reads; a add T; a meets c; a add T; a meets b", 15, 0},
 		{"and comes last", "string", parted + "a put T; a EXPIRE 9; " + renewed + "c add T; a waits 9; c reads; a add T; a meets b; a add T; a meets c", 15, 0},
 		{"a third site has a new count too", "string hash zset", parted + "a put T; a EXPIRE 15; " + renewed + "c add T; a add T; a waits 15; c add T; a add T; a meets b; a add T; a meets c", 63, 0},
+		{"it was idle while the floor rose", "string hash zset", idle + "b EXPIRE 999; b add T; a waits 99; a add T; a meets b", 1 + 2 + 4, 0},
+		{"and nobody has renewed that", "string hash zset", idle + "a waits 99; a add T; b add T; c rejoins; c add T; a meets b; a add T; a meets c", 2 + 4 + 8 + 16, 0},
 		{"nobody has renewed it", "string hash zset", parted + "a put T; a EXPIRE 9; b meets a; a add T; a waits 9; a add T; b add T; a meets b", 4 + 8, 0},
 		{"the sum expires", "string hash zset", parted + "a put T; " + renewed + "a add T; " + ends + "a add T; a meets b; " + ends + "a add T; b meets a; a meets b", 8, 0},
 		{"the sum loses", "hash", parted + "a put T; b meets a; b EXPIRE 999; " + ends + "a add T; a meets b; a tidies; c put string; a meets c", 4, 1 + 2},
@@ -191,5 +194,14 @@ func TestNoCountWakesWithoutARenewal(t *testing.T) {
 				t.Fatalf("%b is back, after %s", shown&gone, strings.Join(story, "; "))
 			}
 		}
+	}
+}
+
+// Site c takes over from a between the expiry and the new count.
+func TestOpenAnIdleRenewedCounterLosesToANewHostsCount(t *testing.T) {
+	const story = "a put string; a EXPIRE 99; a waits 9; a settles; b PERSIST; a waits 99; a reads; c meets a; c parts; c add string; c meets b"
+	x, problem := tell(strings.Split(story, ";"))
+	if shown, _ := x.sites["c"].shown(); problem != "" || shown != 2 || x.sites["c"].listed != 1 {
+		t.Errorf("it shows %d and lists %d; %s: if it shows 3, %s", shown, x.sites["c"].listed, problem, ifMended)
 	}
 }

@@ -20,6 +20,8 @@ type Keys interface {
 	Counted(key []byte) Counted
 	// Holds reports whether all that came with a record is here.
 	Holds(frontier.Dot) bool
+	// MayChange reports whether a merge has yet to bring records that may have changed a key.
+	MayChange(key []byte) bool
 	// HeadOver is that of a row's collection.
 	HeadOver(row []byte) *Head
 	// Losers lists a key's conflicts, if they have been read.
@@ -103,6 +105,9 @@ func SurplusOf(notes []Note, keys Keys) (all []Surplus, ok bool) {
 	for _, l := range littersOf(notes, hasCome) {
 		key := l.twins[0].Key
 		c := keys.Counted(key)
+		if c.state.InPassing(key, keys.HeadOver, keys.MayChange) {
+			return nil, true
+		}
 		shown := func(t twin) bool {
 			return c.state.hasSeen(t.dot()) && c.winner.carries(t) && !(IsRow(key) && keys.HeadOver(key).leavesOut(c.state, t))
 		}
@@ -121,6 +126,15 @@ func SurplusOf(notes []Note, keys Keys) (all []Surplus, ok bool) {
 		}
 	}
 	return all, ok
+}
+
+// InPassing reports whether s may be a state of a key that a merge only passes through. A correction that rested on it
+// would outlast the end or the delete that is on its way. Its request fetches the key, which is enough for a string with no deadline.
+func (s State) InPassing(key []byte, headOver func(row []byte) *Head, mayChange func(key []byte) bool) bool {
+	if IsRow(key) {
+		return mayChange(Owner(key)) || mayChange(key) || headOver(key).Lacks(s)
+	}
+	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.life != nil }) && mayChange(key)
 }
 
 // name is that of the correction which takes t back.

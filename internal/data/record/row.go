@@ -206,8 +206,12 @@ func (h *Head) endOf(write frontier.Dot) int {
 // eraOfLost sets a counter that has lost with its head apart from one that the new collection counts from nothing on the same base.
 // In a history the two would fold into one, and a tally that has begun again would erase the other.
 func (h *Head) eraOfLost(a *base) int64 {
-	return int64(Digest(a.era).With(h.deleted.Len()).With(uint64(h.deletedAt))>>16) | 1<<48
+	return int64(Digest(a.era).With(h.deleted.Len()).With(uint64(h.deletedAt))>>16) | leastEraOfLost
 }
+
+const leastEraOfLost = 1 << 48
+
+func (a *base) hasEraOfLost() bool { return a.era/leastEraOfLost == 1 }
 
 // CountsFromNothing reports whether a row has a write whose conflict would have such an era. That is fixed only once it is archived.
 func (s State) CountsFromNothing() bool {

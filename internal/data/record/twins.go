@@ -144,13 +144,19 @@ func (s *Sibling) carries(t twin) bool {
 		return false
 	}
 	dot := t.dot()
-	return s.base.digest() == t.base || s.base.hasAbsorbed(t) || s.hasWindowOf(t) || s.base.era <= overText && t.floor > s.base.stamp ||
+	return s.base.digest() == t.base || s.base.hasAbsorbed(t) && s.hasTallied(t) || s.hasWindowOf(t) || s.base.era <= overText && t.floor > s.base.stamp ||
 		slices.ContainsFunc(s.shares, func(sh share) bool { return s.owes(sh) && sh.origin == dot.Origin && sh.first <= dot.Seq })
 }
 
 // lostWith is carries for a loser. That has no context, so its tally must tell what it has seen.
 func (s *Sibling) lostWith(t twin) bool {
-	return t.nth > 0 && s.carries(t) && s.tally(t.tallied(), t.floor).count >= t.nth
+	renamed := s.base.hasEraOfLost() && t.run.Time <= s.Stamp // its base is no longer the one that t names
+	return t.nth > 0 && (s.carries(t) || renamed) && s.hasTallied(t)
+}
+
+// hasTallied reports whether s has as many increments from the origin of t as it takes to include t.
+func (s *Sibling) hasTallied(t twin) bool {
+	return s.tally(t.tallied(), t.floor).count >= max(t.nth, 1)
 }
 
 // tally gives the zero one if s has none such, in any window.
@@ -161,7 +167,7 @@ func (s *Sibling) tally(o frontier.Origin, floor int64) tally {
 	return tally{}
 }
 
-// hasAbsorbed reports whether t is from another base that a stands for; see blank.go. A host chooses a blank base only if
+// hasAbsorbed reports whether t may be from another base that a stands for; see blank.go. A host chooses a blank base only if
 // its key was missing by that base's stamp, so a twin from before then was deleted. One from before its era has ended.
 func (a *base) hasAbsorbed(t twin) bool {
 	firstEra := base{dot: a.dot}

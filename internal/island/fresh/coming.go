@@ -6,6 +6,9 @@ import "atoll/internal/data/frontier"
 // that no real split keeps away, or those of an epoch that no opening has yet named.
 func (b *Barrier) Merging() bool { return b.doubts.unlisted || !b.waived.Covers(b.exempt) }
 
+// Meeting reports whether another island is in reach that no opening has named. The feed may bring the start of its log even so.
+func (b *Barrier) Meeting() bool { return b.doubts.unlisted || b.doubts.meeting }
+
 // CaughtUp reports whether held has all that is due or exempt, but for what a real split keeps away.
 func (b *Barrier) CaughtUp(held frontier.Frontier) bool {
 	return held.Covers(b.exempt.Union(b.due).Minus(b.waived))

@@ -18,6 +18,10 @@ func (s *sequencer) living(st *step) record.State {
 		}
 		return state
 	}
+	if s.endsTooSoon(state) {
+		s.await(st.op.Key)
+		return state
+	}
 	s.turns.inherit(st.op.Key, state)
 	s.clock.Revives = s.Level >= level.Revival.Level
 	clock := s.clock
@@ -27,6 +31,12 @@ func (s *sequencer) living(st *step) record.State {
 	next, hidden := state.Without(s.store.Horizon()).End(clock, s.builder.Next())
 	s.add(st.op.Key, next, hidden)
 	return next
+}
+
+// endsTooSoon reports whether a value is in part that of an island which this one is only now meeting. That island may have ended its
+// part already, and an end here would take this island's along. The merge's epoch begins in a moment, and a request then fetches its key.
+func (s *sequencer) endsTooSoon(state record.State) bool {
+	return state.Forked() && s.Meeting != nil && s.Meeting() && !state.Within(s.shared.Union(s.from(1)))
 }
 
 // stringsOnly, as the condition of an End, keeps it from logging a head ahead of its rows. An earlier release ignores that.

@@ -154,6 +154,17 @@ func (s *sequencer) tellCounting(st *step) {
 	}
 }
 
+// correctsTooSoon reports whether st begins a request of corrections, and a merge is changing one of their keys.
+// An ID's come together, so all wait for the next pass.
+func (s *sequencer) correctsTooSoon(st *step) bool {
+	if st.op.Kind != record.Uncount || len(s.results) > 0 {
+		return false
+	}
+	headOver := func(row []byte) *record.Head { return new(s.Latest(record.Owner(row)).Head()) }
+	mayChange := func(key []byte) bool { return st.completed != nil && s.Scout.MayChange(key, st.completed.All) }
+	return slices.ContainsFunc(s.request, func(other step) bool { return s.state(&other).Clone().InPassing(other.op.Key, headOver, mayChange) })
+}
+
 // uncount takes back what other islands have counted under the same IDs.
 func (s *sequencer) uncount(st *step) record.Result {
 	state := s.living(st).Clone()

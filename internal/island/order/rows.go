@@ -27,6 +27,9 @@ type opened struct {
 
 // runStep is run for an op that may be on a row.
 func (s *sequencer) runStep(st *step) record.Result {
+	if s.correctsTooSoon(st) {
+		s.unmet = int64(len(s.request))
+	}
 	if s.unmet == 0 && record.IsRow(st.op.Key) {
 		return s.runOnRow(st)
 	}

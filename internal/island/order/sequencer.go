@@ -79,6 +79,8 @@ type sequencer struct {
 	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
 	// Forgone, which may be nil, gives those that are out of the island or have been written off.
 	Forgone func(key []byte, records frontier.Frontier) frontier.Frontier
+	// Meeting, which may be nil, reports whether the store may have part of a log whose rest no request can name yet.
+	Meeting func() bool
 	// Torn must be set before a request that reads several keys.
 	Torn Torn
 	// Warn, which may be nil, tells the neighbours that a long turn is coming.
@@ -96,6 +98,7 @@ type sequencer struct {
 	NoteRoom     int64
 	tag          epoch.Tag
 	own          frontier.Frontier
+	shared       frontier.Frontier // what all the islands behind its opening had
 	oneSided     frontier.Frontier
 	partedSuffix []byte // see PartedVersion
 	fences       bool   // some request may be fenced
@@ -111,7 +114,7 @@ type sequencer struct {
 
 func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
 	return sequencer{store: s, outOfIsland: outOfIsland, taken: map[uint64]uint64{}, next: o.Start, partial: o.Partial, pending: newPending(),
-		tag: o.Epoch.Tag(), own: o.Own(), oneSided: oneSided(o), partedSuffix: []byte(PartedVersion("", o.Epoch.String())),
+		tag: o.Epoch.Tag(), own: o.Own(), shared: o.Inherited().Minus(oneSided(o)), oneSided: oneSided(o), partedSuffix: []byte(PartedVersion("", o.Epoch.String())),
 		turns: turns{own: o.Own()}, Level: level.This.Reads}
 }
 

@@ -54,9 +54,9 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 			OutOfIsland: func(f frontier.Frontier) frontier.Frontier { return n.barrier.OutOfIsland(f).Minus(n.replica.Held()) },
 			Foreign:     func(time.Duration) frontier.Frontier { return n.barrier.Exempt() }, SendDown: n.sendDown, Confirmed: n.prover(o)})
 		h.Stocks, h.Scripts, h.Lacks, h.Warn = stock.NewHost(stocking{n.Node, h}, o), n.env.Scripts, n.lacks, n.warnOfLongTurn
-		h.Forgone = n.forgone
 		h.Parting, h.Carried = n.lastParting, n.barrier.Carried
 		h.Unheard = func() bool { return len(n.roll.Partings()) > 0 }
+		h.Forgone, h.Meeting, n.meeting = n.forgone, n.meets, meeting{known: o.Inherited().Union(o.Own())}
 		h.Roll, h.Scout, h.Torn, h.Level, n.duty = n.roll, n.scout, n.torn, n.Level().Mesh, h
 	}
 }

@@ -118,6 +118,9 @@ func (n *Node) stepExpiry(now time.Duration) (next time.Duration) {
 	n.publishTimes(now)
 	x, own := &n.expiry, n.replica.Store()
 	_, hosting := n.duty.(*order.Host)
+	if hosting {
+		n.meets() // so that it dates such records as they come
+	}
 	// A file's merge opens no epoch. Any keeper that has its records may bring their deadlines to the host.
 	if hosting && (n.barrier.Carrying() || n.replica.HasParcels() || len(n.barrier.Backlog(n.replica.Held())) > 0) {
 		x.mergedAt = now

@@ -118,6 +118,7 @@ type Node struct {
 	hostLog    hostLog
 	mergeLog   mergeLog
 	carries    []*Carry
+	meeting    meeting
 	carryWord  carryWord
 	refusal    refusal // the last of a link
 	tokenNames tokenNames

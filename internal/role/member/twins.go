@@ -67,6 +67,8 @@ func (n *Node) lookAtTwins(now time.Duration, t *twins) {
 			return
 		}
 	}
+	coming := n.barrier.Unmerged(n.replica.Held())
+	t.pass.Coming = func(key []byte) bool { return n.meets() || len(coming) > 0 && n.scout.MayChange(key, coming) }
 	ops, turn := t.pass.Next(n.replica.Held())
 	if t.unsent = slices.Collect(record.InRequests(ops)); turn != nil {
 		t.errand, t.lookAt = &replica.Errand{Turn: turn, Deadline: now + recallLimit}, now

@@ -17,6 +17,9 @@ const (
 // A Recount is one pass over the IDs that several islands have run. A host makes one
 // after another for as long as it has the notes, since a merge can bring a twin into a total later.
 type Recount struct {
+	// Coming, which may be nil, is as record.Keys.MayChange.
+	Coming func(key []byte) bool
+
 	store *Store
 	sums  record.Recount
 	left  []twinsOn
@@ -106,6 +109,8 @@ func (r *Recount) turn() (done bool) {
 type recounted struct{ *Recount }
 
 func (r recounted) Holds(d frontier.Dot) bool { return r.held.Has(d) }
+
+func (r recounted) MayChange(key []byte) bool { return r.Coming != nil && r.Coming(key) }
 
 func (r recounted) Counted(key []byte) record.Counted {
 	c, met := r.states[string(key)]

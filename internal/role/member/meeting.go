@@ -14,13 +14,16 @@ type meeting struct {
 	until time.Duration
 }
 
-// meets reports whether that may hold. A file is no such log, since it has each key's last state.
-func (n *Node) meets() bool {
-	m := &n.meeting
-	if seen := n.replica.Seen(); !m.known.Covers(seen) {
-		if m.known = m.known.Union(seen); !n.barrier.Carrying() {
-			m.until = n.steppedAt + fresh.MaxAge
+// under reports whether that may hold for a copy that has seen some records. A file is no such log, since it has each key's last state.
+func (m *meeting) under(now time.Duration, seen frontier.Frontier, carrying bool) bool {
+	if !m.known.Covers(seen) {
+		if m.known = m.known.Union(seen); !carrying {
+			m.until = now + fresh.MaxAge
 		}
 	}
-	return n.steppedAt < m.until || n.barrier.Meeting()
+	return now < m.until
+}
+
+func (n *Node) meets() bool {
+	return n.meeting.under(n.steppedAt, n.replica.Seen(), n.barrier.Carrying()) || n.barrier.Meeting()
 }

@@ -3,8 +3,8 @@
 Promises: B5, B15, A59 (merging.md: "A count that has expired again is left out"), A28.
 Trigger: in a split a counter expires in one island, which then counts 20. The two others each run one ATOLL.ONCE INCRBY of 1000 on
 the old count, and let it expire too. All three meet at once. The key is then missing, or it is -980. It is a race, so the case tries a few times.
-Likely cause: an Uncount (internal/island/order/once.go) does not fetch its key, as an app's write does. It acts on a state that
-the merge only passes through, which has the increments and their deadline but not their end. Its living() ends the sum of all three.
+Cause: a correction, or the sweep of expired keys, acted on a state that the merge only passes through. That had the increments and
+their deadline but not their end.
 In the control the two increments have no ID, so nothing is corrected.
 """
 

@@ -4,8 +4,7 @@ Promises: A56 (no value is shown past its deadline, unless another island renewe
 Trigger: in a split, one island counts 100 on a hash's field, and the hash expires. The other two each run one ATOLL.ONCE HINCRBY of 5
 on that field. After the merge it is 105 for good, or 110 if the first island had run that ID too. It is a race, which the first
 corrections of a merge of some hundred such hashes usually lose.
-Likely cause: an Uncount (internal/island/order/once.go) does not fetch its row's head, as an app's write does, nor wait for it, as a
-Tidy does. An expired write that has come ahead of its head counts as shown, and so the correction takes it in.
+Cause: a correction ran while the merge had brought the count and its deadline, but not its end, and so took it in.
 In the control the two increments have no ID, so nothing is corrected.
 """
 

@@ -154,7 +154,8 @@ func TestACorrectionRestsOnNoStateThatAMergePassesThrough(t *testing.T) {
 }
 
 func TestNoRunIsTakenFromACountThatNeverHadIt(t *testing.T) {
-	for _, count := range []func(int64) []record.Op{countField, func(by int64) []record.Op { return []record.Op{countKey(by)} }} {
+	// The others' edits keep a hash, so its field has the old count too.
+	for want, count := range map[string]func(int64) []record.Op{"1021": countField, "20": func(by int64) []record.Op { return []record.Op{countKey(by)} }} {
 		a, b, c := threeIslands(t)
 		for range 3 { // so that a count begins on a blank base
 			floor := a.store.Floor().Next(a.held, *a.stamp)
@@ -171,8 +172,8 @@ func TestNoRunIsTakenFromACountThatNeverHadIt(t *testing.T) {
 		c.once(count(1000)...)
 		a.meet(b, c)
 		a.correct()
-		if got := cmp.Or(contents(t, a.store)["a"], a.text(mergedKey)); got != "20" {
-			t.Errorf("the new count is %q, not 20", got)
+		if got := cmp.Or(contents(t, a.store)["a"], a.text(mergedKey)); got != want {
+			t.Errorf("the new count is %q, not %s", got, want)
 		}
 	}
 }

@@ -281,7 +281,7 @@ func (f *fake) holdBack(t *testing.T) (_ *client, release func()) {
 	f.dial().script("PING", "+PONG") // so the server is running
 	ours, theirs := connectedSockets(t)
 	theirs.SetDeadline(time.Now().Add(20 * time.Second))
-	return &client{t, theirs, bufio.NewReader(theirs)}, func() { f.serveNow(ours, 0) }
+	return &client{t, theirs, bufio.NewReader(theirs), theirs}, func() { f.serveNow(ours, 0) }
 }
 
 // A pool's client times out, closes that connection, and writes on another, all while the process stands still.

@@ -279,6 +279,7 @@ type client struct {
 	t testing.TB
 	*net.TCPConn
 	r *bufio.Reader
+	w io.Writer // for commands
 }
 
 func (f *fake) dial() *client {
@@ -288,7 +289,7 @@ func (f *fake) dial() *client {
 	}
 	conn.SetDeadline(time.Now().Add(20 * time.Second))
 	f.t.Cleanup(func() { conn.Close() })
-	return &client{f.t, conn.(*net.TCPConn), bufio.NewReader(conn)}
+	return &client{f.t, conn.(*net.TCPConn), bufio.NewReader(conn), conn}
 }
 
 func encode(commands ...string) []byte {
@@ -305,7 +306,7 @@ func encode(commands ...string) []byte {
 
 func (c *client) send(commands ...string) {
 	c.t.Helper()
-	if _, err := c.Write(encode(commands...)); err != nil {
+	if _, err := c.w.Write(encode(commands...)); err != nil {
 		c.t.Fatal(err)
 	}
 }

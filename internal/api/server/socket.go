@@ -116,12 +116,12 @@ func (s *socket) read(buf []byte, timeout time.Duration) (n int, err error) {
 	switch {
 	case s.tunnel != nil && !s.tunnel.open:
 		return 0, s.tunnel.handshake()
+	case s.tunnel != nil: // woken or not, since the kernel cannot tell what TLS has buffered
+		n, err = s.tunnel.tls.Read(buf)
 	case s.woken.Load():
 		err = os.ErrDeadlineExceeded
-	case s.tunnel == nil:
-		n, err = s.receive(buf)
 	default:
-		n, err = s.tunnel.tls.Read(buf)
+		n, err = s.receive(buf)
 	}
 	if n > 0 {
 		return n, nil // the next read meets any error again

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"crypto/tls"
 	"io"
 	"net"
@@ -13,18 +14,16 @@ import (
 	"atoll/internal/data/phrase"
 )
 
-func TestAConnectionPastTheLimitIsRefusedInsideTLS(t *testing.T) {
-	issuer := httptest.NewTLSServer(nil) // for its certificate
-	defer issuer.Close()
-	f := start(t, Config{MaxConnections: 1})
-	first := f.dial()
-	first.script("PING", "+PONG")
+// openTLS gives a way to connect to f as at a TLS port, and what a client needs to shake hands.
+func (f *fake) openTLS() (arrive func() net.Conn, config *tls.Config) {
+	t, issuer := f.t, httptest.NewTLSServer(nil) // for its certificate
+	t.Cleanup(issuer.Close)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer l.Close()
-	arrive := func() net.Conn {
+	t.Cleanup(func() { l.Close() })
+	return func() net.Conn {
 		conn, err := net.Dial("tcp", l.Addr().String())
 		if err != nil {
 			t.Fatal(err)
@@ -36,9 +35,38 @@ func TestAConnectionPastTheLimitIsRefusedInsideTLS(t *testing.T) {
 			t.Fatal(err)
 		}
 		return conn
-	}
-	roots := issuer.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
-	if got, err := io.ReadAll(tls.Client(arrive(), &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"})); !strings.Contains(string(got), phrase.TooManyClients) {
+	}, &tls.Config{RootCAs: issuer.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "127.0.0.1"}
+}
+
+// One read from the kernel brings several records, and TLS hands on one at a time.
+func TestASubscriberThatIsFarBehindIsAnsweredWhatTLSHasBuffered(t *testing.T) {
+	const pings = 20
+	f := start(t, Config{})
+	arrive, config := f.openTLS()
+	conn := arrive().(*net.TCPConn)
+	conn.SetDeadline(time.Now().Add(20 * time.Second))
+	tunnel := tls.Client(conn, config)
+	c := &client{t, conn, bufio.NewReader(tunnel), tunnel}
+	f.leaveFarBehind(c)
+	within(t, 0, DefaultTimeout, func() {
+		for range pings {
+			c.send("PING")
+		}
+		for answered := 0; answered < pings; {
+			reply := c.reply()
+			if answered += bit(reply == "[pong ]"); reply[0] != '[' { // it may be told that it is stale
+				t.Fatalf("after %d answers: %s", answered, reply)
+			}
+		}
+	})
+}
+
+func TestAConnectionPastTheLimitIsRefusedInsideTLS(t *testing.T) {
+	f := start(t, Config{MaxConnections: 1})
+	first := f.dial()
+	first.script("PING", "+PONG")
+	arrive, config := f.openTLS()
+	if got, err := io.ReadAll(tls.Client(arrive(), config)); !strings.Contains(string(got), phrase.TooManyClients) {
 		t.Errorf("it got %q, %v", got, err)
 	}
 	for range mostTurnedAway {

@@ -165,10 +165,9 @@ func TestSubscriptionsInOnePipelineWaitTogether(t *testing.T) {
 	c.expect("[message __keyspace@0__:k set]")
 }
 
-// No pattern matches, so the connection has much work and nothing to send.
-func TestASubscriberThatIsFarBehindIsStillAnswered(t *testing.T) {
-	f := start(t, Config{})
-	app, c := f.dial(), f.dial()
+// leaveFarBehind gives a subscriber much work and nothing to send, since no pattern matches.
+func (f *fake) leaveFarBehind(c *client) {
+	app := f.dial()
 	var patterns []string
 	for i := range maxSubscriptions {
 		patterns = append(patterns, fmt.Sprint("__keyspace@0__:*:team-", i))
@@ -184,6 +183,12 @@ func TestASubscriberThatIsFarBehindIsStillAnswered(t *testing.T) {
 		}
 		app.script("MSET "+strings.Join(pairs, " "), "+OK")
 	}
+}
+
+func TestASubscriberThatIsFarBehindIsStillAnswered(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	f.leaveFarBehind(c)
 	within(t, 0, DefaultTimeout, func() {
 		for c.send("PING"); c.reply() != "[pong ]"; { // it may be told that it is stale
 		}

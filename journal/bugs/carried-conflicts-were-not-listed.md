@@ -11,3 +11,5 @@
 **Test.** `TestAFilesFieldsOfHashesThatHaveExpiredAreNoConflicts` and `TestAKeyWhoseMembersHaveLapsedIsAmongTheConflicted` failed without their fixes. The case is `ops/carried-conflicts-are-not-listed`.
 
 **Cost.** One more lookup for a write under such a head.
+
+**With no file.** A model-run tester's record once had the same omission on 5 of 7 nodes, for a sorted set that had expired in a merge that was cut short. A script for that on real processes did not repeat it, even before this fix. `TestAKeeperListsAKeyWithConflictsHoweverManyStepsItSkips` finds such an omission in its 41st random history without the fix, and none in 800 with it.

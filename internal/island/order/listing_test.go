@@ -1,6 +1,7 @@
 package order
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -54,10 +55,41 @@ func TestAKeyWhoseMembersHaveLapsedIsAmongTheConflicted(t *testing.T) {
 	x, _ := tell(strings.Split("a put hash f; b meets a; b put hash g; a glimpses b; "+expiresAtA+"a meets b", ";"))
 	for name, s := range map[string]*store.Store{"the host": x.sites["a"].store, "a new keeper": store.New()} {
 		_ = x.sites["a"].store.Export(nil, s.Import)
-		for !s.Sort() {
+		if !isAmongTheConflicted(s) || len(s.Inspect(mergedKey).Conflicts) == 0 {
+			t.Errorf("%s does not list it, or has no conflicts: %v", name, s.Inspect(mergedKey).Conflicts)
 		}
-		if page, err := s.Query(store.Query{Listing: store.Conflicted, Match: glob.NewSet("*"), Limit: 10}); err != nil || len(page.Entries) != 1 || len(s.Inspect(mergedKey).Conflicts) == 0 {
-			t.Errorf("%s lists %v, and has %v; %v", name, page.Entries, s.Inspect(mergedKey).Conflicts, err)
+	}
+}
+
+func isAmongTheConflicted(s *store.Store) bool {
+	for !s.Sort() {
+	}
+	page, err := s.Query(store.Query{Listing: store.Conflicted, Match: glob.NewSet("*"), Limit: 10})
+	return err == nil && len(page.Entries) == 1
+}
+
+// A keeper that catches up by merges skips the states that its host has passed through.
+func TestAKeeperListsAKeyWithConflictsHoweverManyStepsItSkips(t *testing.T) {
+	t.Parallel()
+	for seed := range *histories / 20 {
+		r := rand.New(rand.NewPCG(seed, 2))
+		x, _ := tell(nil)
+		keepers := map[string]*store.Store{"a": store.New(), "b": store.New(), "c": store.New()}
+		steps := randomTale(seed)
+		for i := range steps {
+			if r.IntN(3) == 0 { // the merge is cut short
+				steps[i] = strings.Replace(steps[i], "meets", "glimpses", 1)
+			}
+			x.run(strings.Fields(steps[i]))
+			host, keeper := x.sites[steps[i][:1]].store, keepers[steps[i][:1]]
+			if r.IntN(4) == 0 {
+				_ = host.Export(nil, keeper.Import)
+			}
+			for _, s := range []*store.Store{host, keeper} {
+				if has := len(s.Inspect(mergedKey).Conflicts) > 0; has != isAmongTheConflicted(s) {
+					t.Fatalf("seed %d: it has conflicts: %v, but the list differs (host: %v) after %s", seed, has, s == host, strings.Join(steps[:i+1], "; "))
+				}
+			}
 		}
 	}
 }

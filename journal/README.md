@@ -236,6 +236,7 @@ By the name of the file.
 - [Bulk writes at the host's site sent the host to and fro](bugs/bulk-writes-unseated-the-host.md)
 - [A busy node's subscribers lost confirmed messages](bugs/busy-node-lost-other-channels-messages.md)
 - [A subscriber with many patterns got no replies, and its node never stopped](bugs/busy-subscriber.md)
+- [A busy subscriber's commands went unanswered over TLS](bugs/busy-tls-subscriber.md)
 - [A cache that joined an island with no keeper served a value that it knew was old](bugs/cache-among-strays-served-old.md)
 - [A cache gave other values than its island until the heal](bugs/cache-differed-from-its-island.md)
 - [A cache's MGET showed half of an MSET](bugs/cache-mixed-two-states.md)
@@ -307,6 +308,7 @@ By the name of the file.
 - [An expired hash refused a write](bugs/expired-hash-refused-a-write.md)
 - [Expired hashes kept an empty store full](bugs/expired-hashes-kept-an-empty-store-full.md)
 - [An expired member became a conflict at its key's next `DEL` (partly open)](bugs/expired-member-became-a-rival.md)
+- [A new mesh takes the slower of its first two clocks (open)](bugs/founding-takes-the-slower-clock.md)
 - [Old and new nodes listed different conflicts (partly open)](bugs/old-and-new-nodes-listed-different-conflicts.md)
 - [A carried file made conflicts of expired fields, and their keys were not listed](bugs/carried-conflicts-were-not-listed.md)
 - [A member under an empty head left the conflicts until it was archived](bugs/stray-member-was-not-listed.md)

@@ -27,3 +27,4 @@ That misses twice Valkey's rate. Each `PUBLISH` passes through the node's loop a
 
 - A `PUBLISH` behind an `EXEC` overtook the ones inside it. The comparison with Valkey found that. Questions now stop at a transaction that publishes.
 - While a tree turns round, two nodes can each be the other's parent, and their counts would grow without end. A node leaves out of its report what its parent has told it.
+- A model-run tester lost messages to a 1 s pause of the subscriber's node. In 18 pauses of 0.2 to 2.5 s, 9 lost some, and in each of those the node's link had gone down. That is a change of route, so the promise held. The subscriber is not always told `stale`, which speaks only of keys.

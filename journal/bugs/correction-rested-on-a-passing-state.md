@@ -24,3 +24,5 @@
 | Also wait while the view shows another island | Its count was still lost in 3 of 192 heals. In a trace, the first batch had come ahead of the view. |
 
 **Left.** If a split cuts the merge between a deadline and its end, the sum ends at that deadline, as if the islands had met before it.
+
+**An ID that counted zero** had the same cause, by its cure. A model-run tester saw it when three islands ran one ID, and the hash expired in one of them. `types/id-in-three-islands-counts-zero` gave 0 for 4 of 18 such fields at feature level 2 before this fix, and holds with it at both levels.

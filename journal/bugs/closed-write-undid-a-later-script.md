@@ -21,6 +21,10 @@ That holds only for a rival that was surely sent after the command had come. Rea
 
 **The first fix caused a worse bug.** It left a command out whenever a script on its key had got ahead, and a script after any write. I had guessed that writes seldom pass each other. But a pipeline's scripts start one by one, so clients that send and close pass each other all the time. A model-run tester of that fix lost 514 of 600 counting scripts, with no fault (`commands-run/parallel-closed-scripts-are-dropped`). Scripts are now no ground for leaving anything out, and none of the 600 is lost.
 
+**So did the second, on a smaller scale.** The same tester lost 353 to 504 of 600 scripts beside a `GETDEL` collector (`commands-run/closed-scripts-are-dropped-beside-a-collector`), and some adds beside a `ZUNIONSTORE` in place. Neither is a ground any more. 240 closed scripts on one key also left 211 conflicts. A rival whose own input had ended now asks for none, which leaves 0 to 13.
+
+That tester also found an older loss: a closed client's `INCR` was dropped if a `SET k 0 NX` got ahead (`sessions/closed-increment-is-dropped-after-set-nx`). It now runs after it.
+
 **Not built.** The host could skip just the members that the rival wrote. It would need a new field in each request, and cannot tell the rival's writes from the same pipeline's earlier ones.
 
 **Tests.** `undoing_test.go` and `TestTheHostLearnsWhenADelayedWriteOfADepartedClientWasSent`. In the matrix, no pair on one node now erases a saved value.

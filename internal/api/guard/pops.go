@@ -57,7 +57,7 @@ func (r *Rivals) NotePops(w Writer, ops []record.Op, since time.Duration) (pendi
 				pending = true
 				r.hold(key, w)
 			} else if taken := n.taken.Load(); n.certainty() == Sure && taken != nil {
-				r.noteTaken(Writer{w.Machine, n.conn}, n.at, taken, rows)
+				r.noteTaken(Writer{Machine: w.Machine, Conn: n.conn}, n.at, taken, rows)
 			}
 		}
 	}

@@ -39,6 +39,7 @@ type followedWrite struct {
 	kind  int
 	delta int64
 	pops  bool
+	makes bool // it sets only a missing key, so an increment can as well follow it
 	taken atomic.Pointer[taking]
 	ended atomic.Uint64 // its number, and below that its certainty
 }
@@ -68,6 +69,7 @@ func (r *recounts) add(key uint64, conn int64, at time.Duration, op *record.Op) 
 	n := &r.last[r.next%lastFollowed]
 	r.droppedAt = max(r.droppedAt, n.at)
 	n.key, n.conn, n.at, n.kind, n.delta = key, conn, at, kindOf(op), op.Delta
+	n.makes = op.Kind == record.Set && op.Cond == record.IfAbsent
 	if n.pops = op.Kind == record.Remove && op.WantOld; n.pops {
 		r.poppedAt = max(r.poppedAt, at)
 	}
@@ -113,7 +115,7 @@ func (r *Rivals) Recount(w Writer, op *record.Op, since time.Duration) (ahead Ah
 	for i := range r.last {
 		n := &r.last[i]
 		ended := n.certainty()
-		if n.key != key || n.conn == w.Conn || n.at <= since || ended == failed {
+		if n.key != key || n.conn == w.Conn || n.at <= since || ended == failed || n.makes && op.Kind.Adds() {
 			continue
 		}
 		switch certainty = max(certainty, ended); {

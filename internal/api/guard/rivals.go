@@ -24,6 +24,7 @@ type Rivals struct {
 type Writer struct {
 	Machine uint64
 	Conn    int64
+	Left    bool // its input has ended, so its app is not known to wait for an answer
 }
 
 const (
@@ -31,10 +32,10 @@ const (
 	deleted
 	set
 	timed     // given a deadline, or rid of one
-	tried     // written from what the host has read
+	tried     // written from what the host has read; the rest are special cases of it
 	rewritten // likewise, and all of it has been replaced
 	taken     // deleted on a condition, or for its value
-	edited    // by a script or a SETRANGE, in a part that the node does not know
+	edited    // by a script, a STORE or a SETRANGE, in a part that the node does not know
 	kinds
 )
 
@@ -64,9 +65,9 @@ func kindOf(op *record.Op) int {
 			return taken
 		}
 		return deleted
-	case record.Copy, record.Gather:
+	case record.Copy:
 		return rewritten
-	case record.SetRange, record.Declare:
+	case record.SetRange, record.Declare, record.Gather: // which may be from the key itself
 		return edited
 	case record.Append, record.Read, record.Require,
 		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Script,
@@ -96,7 +97,11 @@ func (r *Rivals) Note(w Writer, ops []record.Op, sentBy time.Duration) (number u
 		}
 		key := w.keyOf(&ops[i])
 		writes, _ := r.find(key)
-		if last := &writes[kindOf(&ops[i])]; sentBy >= last.at {
+		kind := kindOf(&ops[i])
+		if w.Left { // only what an app may have been told of needs a trace
+			kind = min(kind, tried)
+		}
+		if last := &writes[kind]; sentBy >= last.at {
 			last.conn, last.at = w.Conn, sentBy
 		}
 		if r.young[key] = writes; followed(&ops[i]) {

@@ -10,7 +10,7 @@ import (
 // A write that cannot be put before its rivals comes last. These say what that would do to those that were sent since some time.
 
 // Undoes reports whether op would leave no trace of one: only a value that is replaced stays as a conflict.
-// A script is no ground, since most only read or count. Nor is a removal for its value, if op only adds: the next will take that.
+// A script is no ground, since most only read or count. Nor is a removal for its value, unless op sets the key: the next will take what it adds.
 func (r *Rivals) Undoes(w Writer, op *record.Op, since time.Duration) bool {
 	if r.latest <= since || !replaces(op) {
 		return false
@@ -27,8 +27,6 @@ func (r *Rivals) Undoes(w Writer, op *record.Op, since time.Duration) bool {
 		return false
 	case record.Set, record.SetScore, record.Copy, record.Gather:
 		return later(deleted, taken)
-	case record.Declare:
-		return later(deleted, set, taken)
 	case record.Open, record.AddEntry:
 		return later(deleted, set, rewritten)
 	}

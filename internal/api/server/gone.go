@@ -137,7 +137,7 @@ func (c *conn) handOver(f *flight) bool {
 	}
 	s.parked.remove(f)
 	if s.rivals.Release(f.sent.Writer); len(f.request.Ops) > 0 {
-		f.request.Ops[0].Spared = c.spared(f)
+		f.request.Ops[0].Spared, f.sent.Left = c.spared(f), c.sock.ended.Load()
 		c.takeOff(f, s.rivals.Note(f.sent.Writer, f.request.Ops, f.sent.by))
 	}
 	return true

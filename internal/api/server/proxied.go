@@ -60,7 +60,7 @@ func (c *conn) heldSince(f *flight) (since time.Duration, own bool) {
 		// A proxy may connect only once it passes the write on. A rival that has closed too is rather the last of a series of scripts.
 		rival, at := c.server.rivals.Last(f.sent.Writer, &f.request.Ops[i])
 		meanwhile, justBefore := at > f.sent.quietSince, f.sent.opening && at > f.sent.by-c.server.hold
-		if at != 0 && (at > f.sent.by || meanwhile && silent || (meanwhile || justBefore) && c.server.isOpen(rival)) {
+		if at != 0 && (meanwhile && silent || (meanwhile || justBefore) && c.server.isOpen(rival)) {
 			since, own = min(cmp.Or(since, at), at-briefBurst), true // the host's clock may be a little behind
 		}
 	}

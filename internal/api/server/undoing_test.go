@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"atoll/internal/api/guard"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 	"atoll/internal/island/order"
@@ -20,8 +21,8 @@ func opCount(command string) int {
 
 func TestADepartedClientsCommandUndoesNoLaterWriteWithoutATrace(t *testing.T) {
 	for _, pair := range [][2]string{
-		{"HSET k f old", "RENAME draft k"}, {"SADD k old", "SUNIONSTORE k a b"}, {"XADD k * f old", "COPY draft k REPLACE"},
-		{"MSET k old j old", "GETDEL k"}, {script, "GETDEL k"}, {script, "RENAME k done"},
+		{"HSET k f old", "RENAME draft k"}, {"XADD k * f old", "COPY draft k REPLACE"},
+		{"MSET k old j old", "GETDEL k"},
 	} {
 		t.Run(fmt.Sprint(pair), func(t *testing.T) {
 			t.Parallel()
@@ -59,7 +60,7 @@ func behindItsPipeline(t *testing.T, command, rival string) []record.Op {
 
 func TestADepartedClientsCommandThatComesLastKeepsWhatItReplaces(t *testing.T) {
 	for _, pair := range [][2]string{
-		{"HSET k f old", script}, {"HDEL k f", script}, {"APPEND k old", script}, {script, script}, {script, "HSET k f new"},
+		{"HSET k f old", script}, {"HDEL k f", script}, {"APPEND k old", script}, {script, script}, {script, "HSET k f new"}, {"ZADD k 1 old", "ZUNIONSTORE k 1 k"},
 		{"SETRANGE k 0 old", "SET k new XX"}, {"SETRANGE k 0 old", "INCR k"}, {"SETRANGE k 0 old", "SETRANGE k 0 new"},
 	} {
 		t.Run(fmt.Sprint(pair), func(t *testing.T) {
@@ -77,10 +78,10 @@ func TestADepartedClientsCommandRunsIfItCanUndoNothing(t *testing.T) {
 		gotAhead       bool
 	}{
 		{"HSET k f old", "HSET k g new", true}, {"XADD k * f old", "XADD k * f new", true}, {"APPEND k old", "GETSET k new", true},
-		{"HINCRBY k f 1", script, true}, {"ATOLL.EXEC 2 INCR k 3 EXPIRE k 9", script, true}, {script, "INCR k", true},
+		{"HINCRBY k f 1", script, true}, {"ATOLL.EXEC 2 INCR k 3 EXPIRE k 9", script, true}, {script, "INCR k", true}, {script, "GETDEL k", true}, {"INCR k", "SET k 0 NX", true},
 		{"SADD k job", "RENAME k batch", true}, {"SET k old", "ATOLL.EXEC 2 GET k 3 SET j 1", true},
 		// These rivals may have been answered before the command was sent.
-		{"HSET k f old", "RENAME draft k", false}, {script, "GETDEL k", false},
+		{"HSET k f old", "RENAME draft k", false},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
@@ -99,6 +100,17 @@ func TestAnotherAppsRefusalLetsNoDepartedClientUndoADelete(t *testing.T) {
 		f.server.rivals.Unsaved(f.Now())
 		if ops := f.handedOver(t, command, "DEL k", order.Saved, true); len(ops) > 0 {
 			t.Errorf("%s: %d ops ran last", command, len(ops))
+		}
+	}
+}
+
+func TestDepartedClientsLeaveNoConflictsOfEachOthersScripts(t *testing.T) {
+	ops, _ := OpsOf(bytes.Fields([]byte(script))...)
+	for _, left := range []bool{false, true} {
+		var rivals guard.Rivals
+		rivals.Note(guard.Writer{Conn: 1, Left: left}, ops, 2)
+		if kept := rivals.MayReplace(guard.Writer{Conn: 2}, &ops[0], 1); kept == left {
+			t.Errorf("the rival has left: %v, and its value is kept: %v", left, kept)
 		}
 	}
 }

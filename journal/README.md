@@ -311,6 +311,7 @@ By the name of the file.
 - [A new mesh takes the slower of its first two clocks (open)](bugs/founding-takes-the-slower-clock.md)
 - [Old and new nodes listed different conflicts (partly open)](bugs/old-and-new-nodes-listed-different-conflicts.md)
 - [A carried file made conflicts of expired fields, and their keys were not listed](bugs/carried-conflicts-were-not-listed.md)
+- [Messages that waited for a link crossed a split at its heal](bugs/queued-messages-crossed-a-split.md)
 - [A member under an empty head left the conflicts until it was archived](bugs/stray-member-was-not-listed.md)
 - [Three leads on conflicts and deleted members](bugs/leads-on-conflicts.md)
 - [Expired members became conflicts with no split](bugs/expired-members-became-conflicts.md)

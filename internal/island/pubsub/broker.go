@@ -43,6 +43,7 @@ type Route struct {
 	Parent    string // "" at the host
 	RoundTrip time.Duration
 	Epoch     uint64 // the number of the one that the node follows
+	Host      uint64 // the Boot of that one's host, or 0 with none
 }
 
 // A Broker is one node's part. It does no I/O, and is not safe for concurrent use.
@@ -56,6 +57,7 @@ type Broker struct {
 	Busy func() bool
 
 	route    Route
+	host     hostTerm
 	own, all interest
 	patterns patternIndex // of all
 	peers    []*peer
@@ -132,6 +134,7 @@ func (b *Broker) Step(now time.Duration, route Route) (next time.Duration) {
 			b.mustTell(t)
 		}
 	}
+	b.host.follow(route)
 	if route != b.route {
 		b.route, b.asked = route, 0
 	}

@@ -281,3 +281,49 @@ func TestASubscriptionThatAPassingHostConfirmedHearsLaterEpochs(t *testing.T) {
 	is.run(time.Second)
 	expect(t, "messages", is.nodes[2].got, "[later]")
 }
+
+// Node 2 has had its own host, with an epoch number below or above the others'. The message waits on its way to node 1.
+func TestAMessageThatWaitsForALinkCrossesNoSplit(t *testing.T) {
+	for _, apart := range []uint64{2, 4} {
+		for name, next := range map[string]Route{"the merge": {Host: 1, Epoch: 5}, "the moment before it": {Host: 3, Epoch: apart}} {
+			is := newIsland(t, "", "0", "")
+			host, near, far := is.nodes[0], is.nodes[1], is.nodes[2]
+			follow := func(r Route, nodes ...*node) {
+				for _, n := range nodes {
+					n.route.Host, n.route.Epoch = r.Host, r.Epoch
+				}
+				is.run(time.Second)
+			}
+			near.Subscribe(Topic{Name: "c"}, 1)
+			far.Subscribe(Topic{Name: "c"}, 1)
+			follow(Route{Host: 3, Epoch: apart}, far)
+			follow(Route{Host: 1, Epoch: 3}, host, near)
+			host.stuck = true
+			host.publish("c", "apart")
+			is.run(time.Second)
+			far.route.Parent = "1"
+			follow(next, far)
+			host.stuck = false
+			follow(Route{Host: 1, Epoch: 5}, host, near)
+			follow(Route{Host: 1, Epoch: 5}, far)
+			host.publish("c", "together")
+			is.run(time.Second)
+			expect(t, "in "+name+", its own side", near.got, "[apart together]")
+			expect(t, "in "+name+", the other side", far.got, "[together]")
+		}
+	}
+}
+
+func TestAMessageThatOvertakesItsHostsOpeningWaitsForIt(t *testing.T) {
+	is := newIsland(t, "", "0")
+	host, late := is.nodes[0], is.nodes[1]
+	host.route.Host, host.route.Epoch = 1, 5
+	late.route = Route{Parent: "0", Host: 9, Epoch: 4}
+	late.Subscribe(Topic{Name: "c"}, 1)
+	is.run(time.Second)
+	count := host.publish("c", "early")
+	is.run(time.Second)
+	late.route = Route{Open: true, Parent: "0", Host: 1, Epoch: 5}
+	is.run(time.Second)
+	expect(t, "receivers and messages", fmt.Sprint(*count, late.got), "1 [early]")
+}

@@ -60,6 +60,9 @@ func (b *Broker) spread(m message, patterns []string, from *peer) {
 	if b.budget.left -= itemSteps + nameSteps*len(b.peers); m.number <= b.seen[m.boot] { // the tree has changed under it
 		return
 	}
+	if b.host.excludes(m.stamp) {
+		return
+	}
 	if b.seen == nil {
 		b.seen = map[uint64]uint64{}
 	}

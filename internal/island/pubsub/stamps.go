@@ -48,3 +48,25 @@ func (b *Broker) stampOwn(answered Stamp) Stamp {
 	}
 	return b.lastStamp
 }
+
+// A hostTerm is the node's host, and the first epoch that it has followed since it had another.
+type hostTerm struct {
+	boot, since uint64
+}
+
+func (h *hostTerm) follow(route Route) {
+	if route.Host != 0 && route.Host != h.boot {
+		*h = hostTerm{route.Host, route.Epoch}
+	}
+}
+
+// excludes reports whether a message was published outside the term, and so perhaps on the other side of a split.
+// Two islands' epoch numbers are in no order, so they cannot tell that alone.
+func (h hostTerm) excludes(s Stamp) bool {
+	return s.count > 0 && h.boot != 0 && (s.host != h.boot || s.epoch < h.since)
+}
+
+// awaitsOpening holds back a message that has overtaken its new host's opening. That host may have counted this node's subscribers.
+func (b *Broker) awaitsOpening(s Stamp) bool {
+	return !b.route.Open && s.epoch > b.route.Epoch && b.host.excludes(s)
+}

@@ -132,7 +132,7 @@ func (b *Broker) takeMessage(now time.Duration, p *peer) bool {
 	m := &p.messages[0]
 	if !b.find(&m.search, Publish, []Topic{m.to}) {
 		return true
-	} else if b.awaitsSubscribers(m.to, m.found) || b.awaitsPeer(now, m, p) {
+	} else if b.awaitsOpening(m.stamp) || b.awaitsSubscribers(m.to, m.found) || b.awaitsPeer(now, m, p) {
 		return false
 	}
 	b.spread(m.message, m.found, p)

@@ -16,18 +16,26 @@ func (s *Sibling) spentTimers() (ended []spentEra) {
 func (a *base) spending(t timer) spentEra { return spentEra{t.origin, a.era, t.changes} }
 
 // renewal has the timers of s that an app has set and that no end has seen. It is nil if none lasts into an era.
-func (s *Sibling) renewal(known *spent, era int64) *life {
+func (s *Sibling) renewal(known *spent, era int64, siblings []Sibling) *life {
 	l := s.life.after(wrote)
 	if l == nil {
 		return nil
 	}
 	l.timers = slices.DeleteFunc(l.timers, func(t timer) bool {
-		return t.setAt == 0 || t.deadline != forever && t.deadline <= era || known.has(s.base.spending(t))
+		return t.setAt == 0 || t.deadline != forever && t.deadline <= era || known.has(s.base.spending(t)) || s.base.hasRunOut(t, siblings)
 	})
 	if len(l.timers) == 0 {
 		return nil
 	}
 	return l
+}
+
+// hasRunOut reports whether one of some siblings is an end of a that has seen t. Another's later increment hides that end from their group.
+func (a *base) hasRunOut(t timer, siblings []Sibling) bool {
+	return slices.ContainsFunc(siblings, func(end Sibling) bool {
+		return end.life.did(ended) && end.base.compare(a) == 0 &&
+			slices.ContainsFunc(end.life.timers, func(seen timer) bool { return seen.origin == t.origin && seen.changes >= t.changes })
+	})
 }
 
 // valueOrigin is that of a tally which stands for the number that a lesser era was set to.

@@ -137,7 +137,7 @@ func (s *Sibling) addWindows(groups, siblings []Sibling) {
 		if !g.isPlainCount() || Due(g.deadline(), into.base.era) {
 			continue
 		} else if g.isSpent(known, into) {
-			if g.life = g.renewal(known, into.base.era); g.life == nil {
+			if g.life = g.renewal(known, into.base.era, siblings); g.life == nil {
 				continue
 			}
 			renewed = append(renewed, g.base.era+1)

@@ -47,6 +47,7 @@ func TestOnlyARenewalThatNoEndHasSeenKeepsACounter(t *testing.T) {
 		{"PERSIST beats the new count's deadline", persisted + "a waits 9; a add string; a EXPIRE 999", 1 + 2, 0, false},
 		{"the new count's deadline is the later", "a put string; a EXPIRE 9; a EXPIRE 9; b meets a; b EXPIRE 99; a waits 9; a add string; a EXPIRE 999", 1 + 2, 0, true},
 		{"a deadline has replaced the PERSIST", persisted + "a meets b; b add string; a EXPIRE 1; a add string", 4, 1 + 2, false},
+		{"a third site's renewal has run out there", "a add string; b meets a; c meets a; b add string; a EXPIRE 3; c EXPIRE 15; a waits 9; a add string; c waits 20; c reads; b meets c", 4, 1 + 2, false},
 		{"the sum has ended", persisted + "a waits 9; a add string; a meets b; b add string; a EXPIRE 1; a add string", 8, 1 + 4, false},
 	} {
 		x, problem := tell(strings.Split(c.steps+"; a meets b; a waits 200; a reads", ";"))

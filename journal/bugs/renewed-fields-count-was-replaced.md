@@ -6,7 +6,7 @@
 
 **Cause.** A [string's renewal](renewed-counter-lost-to-a-new-count.md) is found among its own timers. A row has none, since they are its head's. If the north had not written the field, the south's write had replaced its only copy too.
 
-**Fix.** The new count keeps the expired one, [dormant](../decisions/dormant-counts.md). It counts once the head shows its record again, and so does the other side's count in that era. A shelf whose count is in the total is no conflict.
+**Fix.** The new count keeps the expired one, [dormant](../decisions/dormant-counts.md). It counts once a renewal has brought its record back, and so does the other side's count in that era. A shelf whose count is in the total is no conflict.
 
 **Test.** `TestARenewedCountIsWholeBesideOneThatHasBegunSince`, and the case `types/renewed-fields-count-is-replaced`. The first story of `TestAWriteAfterAnExpiryLeavesARenewedMemberAsAConflict` now requires the sum.
 

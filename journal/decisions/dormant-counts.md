@@ -11,7 +11,7 @@
 
 A parting is a node's leaving, a new host or a carried file, as for shelves. Here it also lasts through the merge. Once every node is back and merged, the next window drops all the rest.
 
-A string's window wakes when a renewal of its era comes, or when the value has any other part of it. So a third site's increments count in either order. A row's names the write that expired, and wakes when its head shows that record again. That happens on reading, and the next write of the row takes it in. No chore does, since a chore's copy of a score would outlast a third site's `DEL`.
+A string's window wakes when a renewal of its era comes, or when the value has any other part of it. So a third site's increments count in either order. A row's names the write that expired, and wakes when [a renewal](../bugs/expired-field-joined-a-new-count.md) has brought that record back. That happens on reading, and the next write of the row takes it in. No chore does, since a chore's copy of a score would outlast a third site's `DEL`.
 
 ## What failed
 
@@ -22,7 +22,7 @@ A string's window wakes when a renewal of its era comes, or when the value has a
 ## Left
 
 - A key keeps 32 windows, the oldest 16 and the newest 16. With no bound, a dead node beside a flapping one would grow a limiter for ever.
-- A member's later windows that expired in the split are left out, as a string's are, unless another parting fell between. It then comes back with them, as [its collection does](revival.md).
+- A member's later windows that expired in the split are left out, as a string's are. If another parting fell between, they are listed as conflicts.
 - With three sites, a member's count can be a conflict, or repeat a part of the total in one. That takes two sides that each let it expire twice.
 - If a key was idle for several rounds of freeing, and the host changes between its expiry and the new count, the renewed value is still a conflict. See below.
 

@@ -136,10 +136,9 @@ func (s *Sibling) wakeKept(renewed []int64) {
 }
 
 // hasWoken reports whether an era that has ended counts again in s, for a lesser value g.
-// That of a row has no timer to show its renewal: it is enough that its head shows it, and that the era had only expired.
+// That of a row has no timer to show its renewal: its head has woken it.
 func (s *Sibling) hasWoken(era int64, g *Sibling) bool {
-	return g.life == nil && (slices.ContainsFunc(s.tallies, func(t tally) bool { return t.window == era+1 }) ||
-		slices.ContainsFunc(s.base.spent.asleep(), func(d dormant) bool { return d.window == era+1 && d.write != frontier.Dot{} }))
+	return g.life == nil && slices.ContainsFunc(s.tallies, func(t tally) bool { return t.window == era+1 })
 }
 
 // ExpiredCounts is for Op.Expired: the numbers in a row that only a deadline hides.
@@ -162,7 +161,7 @@ func (op *Op) expiredUnder(a *base, lesser bool) (all []dormant) {
 	return all
 }
 
-// HasDormant reports whether what a head shows of a row may change when that head Revives.
+// HasDormant reports whether what a head shows of a row may change with its renewal.
 func (s State) HasDormant() bool {
 	for i := range s.siblings {
 		if len(s.siblings[i].base.spent.asleep()) > 0 {
@@ -172,14 +171,10 @@ func (s State) HasDormant() bool {
 	return false
 }
 
-func (h *Head) wakes(t Type, d dormant) bool {
-	return t == h.Type && h.Live.Has(d.write) && d.stamp >= h.LeastStamp(t)
-}
-
 // Wakes reports whether h has brought back a count that a row has yet to take in.
 func (h *Head) Wakes(t Type, row State) bool {
 	return row.HasDormant() && slices.ContainsFunc(row.siblings, func(a Sibling) bool {
-		return a.exists() && slices.ContainsFunc(a.base.spent.asleep(), func(d dormant) bool { return h.wakes(t, d) })
+		return a.exists() && slices.ContainsFunc(a.base.spent.asleep(), func(d dormant) bool { return h.renews(t, d) })
 	})
 }
 
@@ -189,18 +184,18 @@ func (h *Head) Woken(t Type, row State) State {
 		row.siblings = slices.Clone(row.siblings)
 		for i := range row.siblings {
 			if a := &row.siblings[i]; a.exists() {
-				a.wake(func(d dormant) bool { return h.wakes(t, d) })
+				a.wake(h.wakes(t, a))
 			}
 		}
 	}
 	return row
 }
 
-// dropWoken is for a new write that has those counts.
+// dropWoken is for a new write that has those counts. The later windows go too, or the first of them would wake.
 func (h *Head) dropWoken(t Type, s *Sibling) {
 	if len(s.base.spent.asleep()) > 0 {
 		next := *s.base.spent
-		next.dormant = slices.DeleteFunc(slices.Clone(next.dormant), func(d dormant) bool { return h.wakes(t, d) })
+		next.dormant = slices.DeleteFunc(slices.Clone(next.dormant), func(d dormant) bool { return h.renews(t, d) })
 		s.base.spent = &next
 	}
 }

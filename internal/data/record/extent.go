@@ -9,7 +9,7 @@ import (
 //
 //	extent = headMark, event and marks, live, deleted, expired, endedAt, deletedAt,
 //	         and at feature level 2: adds if it is marked, optionally tends, chores if that is not empty,
-//	         and then if it revives: predating, lapsed, optionally apart
+//	         and then if it revives: predating, lapsed, optionally apart, and after that optionally a renewal
 type extent struct {
 	event                  Event
 	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
@@ -27,6 +27,8 @@ type extent struct {
 	lapsed    frontier.Frontier // may have ended before their time, and so are conflicts
 
 	apart frontier.Frontier // had expired before they met the rest, and so are no rivals of those; see setApart
+
+	renewal renewal
 }
 
 // headMark makes a text of an extent, so that no increment counts on one.
@@ -67,8 +69,11 @@ func (e *extent) encode() []byte {
 		b = e.chores.Append(b)
 	}
 	if e.revives {
-		if b = e.lapsed.Append(e.predating.Append(b)); len(e.apart) > 0 {
+		if b = e.lapsed.Append(e.predating.Append(b)); len(e.apart)+len(e.renewal.back) > 0 {
 			b = e.apart.Append(b)
+		}
+		if len(e.renewal.back) > 0 {
+			b = e.renewal.had.Append(e.renewal.back.Append(b))
 		}
 	}
 	return b
@@ -98,6 +103,9 @@ func (a *base) extent() extent {
 	}
 	if r.Len() > 0 {
 		e.apart = frontier.Read(r)
+	}
+	if r.Len() > 0 {
+		e.renewal = renewal{frontier.Read(r), frontier.Read(r)}
 	}
 	return e
 }
@@ -132,6 +140,7 @@ func (s State) extentOf(winner *Sibling) extent {
 
 func (e *extent) expire(at int64) {
 	e.live, e.expired, e.endedAt = nil, e.expired.Union(e.live), max(e.endedAt, at)
+	e.renewal = renewal{}
 }
 
 func (e *extent) join(other extent) {
@@ -141,7 +150,7 @@ func (e *extent) join(other extent) {
 	e.live, e.deletedAt = e.live.Union(other.live).Minus(e.deleted), max(e.deletedAt, other.deletedAt)
 	if other.revives {
 		e.revives, e.predating, e.lapsed = true, e.predating.Union(other.predating), e.lapsed.Union(other.lapsed)
-		e.apart = e.apart.Union(other.apart)
+		e.apart, e.renewal = e.apart.Union(other.apart), e.renewal.with(other.renewal, e.live)
 	}
 }
 

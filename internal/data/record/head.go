@@ -40,6 +40,7 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 	e, clashed := first.extent(), false // what has lost to another type stays lost
 	e.join(s.pastRows())
 	united := append(make([]extent, 0, 3), e.unlessGone(first))
+	lives := append(make([]*life, 0, 3), first.life)
 	var ofChores frontier.Frontier
 	for i := 1; i < len(groups); i++ {
 		other := &groups[i]
@@ -65,10 +66,11 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 		}
 		e.join(own)
 		first.restOn(other)
-		united = append(united, own.unlessGone(other))
+		united, lives = append(united, own.unlessGone(other)), append(lives, other.life)
 	}
 	if first.exists() {
 		e.join(extent{live: ofChores.Union(revived(united))})
+		e.renewal = e.renewal.with(renewalAmong(united, lives), e.live)
 	} else {
 		e.join(extent{deleted: ofChores})
 	}
@@ -120,6 +122,7 @@ type Head struct {
 	predating, lapsed, apart frontier.Frontier
 	deletedAt, retyped       int64
 	revives                  bool // see extent
+	renewal                  renewal
 }
 
 // Head is that of any key. A string's shows no row.
@@ -128,6 +131,7 @@ func (s State) Head() Head {
 	e := s.extentOf(winner)
 	h := Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired, deletedAt: e.deletedAt}
 	h.revives, h.predating, h.lapsed, h.apart, h.retyped = e.revives, e.predating, e.lapsed, e.apart, winner.base.pinned().retyped
+	h.renewal = e.renewal
 	h.MixesEnds = h.Type != TypeString && !e.upgraded && !e.revives
 	h.Vacated = !h.Exists && s.Vacated()
 	h.Contested = h.LeastStamp(h.Type) != 0 || slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })

@@ -2,6 +2,7 @@ package order
 
 import (
 	"cmp"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,8 +155,7 @@ func TestACorrectionRestsOnNoStateThatAMergePassesThrough(t *testing.T) {
 }
 
 func TestNoRunIsTakenFromACountThatNeverHadIt(t *testing.T) {
-	// The others' edits keep a hash, so its field has the old count too.
-	for want, count := range map[string]func(int64) []record.Op{"1021": countField, "20": func(by int64) []record.Op { return []record.Op{countKey(by)} }} {
+	for name, count := range map[string]func(int64) []record.Op{"field": countField, "string": func(by int64) []record.Op { return []record.Op{countKey(by)} }} {
 		a, b, c := threeIslands(t)
 		for range 3 { // so that a count begins on a blank base
 			floor := a.store.Floor().Next(a.held, *a.stamp)
@@ -172,8 +172,8 @@ func TestNoRunIsTakenFromACountThatNeverHadIt(t *testing.T) {
 		c.once(count(1000)...)
 		a.meet(b, c)
 		a.correct()
-		if got := cmp.Or(contents(t, a.store)["a"], a.text(mergedKey)); got != want {
-			t.Errorf("the new count is %q, not %s", got, want)
+		if got := cmp.Or(contents(t, a.store)["a"], a.text(mergedKey)); got != "20" || strings.TrimSpace(a.losers(0)) != "1001" {
+			t.Errorf("the %s's new count is %q beside %q, not 20 beside 1001", name, got, a.losers(0))
 		}
 	}
 }

@@ -226,7 +226,7 @@ func (s *Store) followHead(m *members, head record.Head) {
 		m.more().hidden[old.Type].Take(&m.shown)
 	} else if shrunk {
 		m.shown = collection.Index{}
-	} else if m.dormant && head.Revives(&old) {
+	} else if m.dormant && (head.Revives(&old) || head.WakesOthers(&old)) {
 		for name := range m.shown.Clone().From("") {
 			s.judgeAgain(m, record.AppendRowKey(s.collections.key[:0], head.Type, []byte(m.key), name))
 		}

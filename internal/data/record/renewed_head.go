@@ -1,0 +1,67 @@
+package record
+
+import (
+	"math"
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
+
+// A head that another island has only edited brings an expired collection's rows back beside a new one, as a renewed head does.
+// But only a renewal wakes a row's dormant count, and only the window that it has renewed. So a head says what came back that way.
+
+// A renewal has only live records.
+type renewal struct {
+	back frontier.Frontier // had expired in one island when another's renewal came
+	had  frontier.Frontier // those of them that the second had
+}
+
+func (r renewal) with(other renewal, live frontier.Frontier) renewal {
+	return renewal{r.back.Union(other.back).Intersect(live), r.had.Union(other.had).Intersect(live)}
+}
+
+// renewalAmong is what the union of some heads adds to theirs.
+func renewalAmong(extents []extent, lives []*life) (r renewal) {
+	for _, ended := range extents {
+		for i := range extents {
+			kept := &extents[i]
+			had := kept.live.Intersect(ended.expired).Minus(kept.expired) // a third island's edit may have brought them back already
+			if len(had) > 0 && ended.missesTimer(kept, lives[i]) || len(had) == 0 && ended.isBackIn(kept) && len(kept.renewal.back) > 0 {
+				r.back, r.had = r.back.Union(ended.expired.Minus(kept.expired)), r.had.Union(had)
+			}
+		}
+	}
+	return r
+}
+
+// missesTimer reports whether an app has changed the deadline of another head, in a log of which e lacks some writes.
+func (e *extent) missesTimer(other *extent, l *life) bool {
+	return l != nil && slices.ContainsFunc(other.live.Minus(e.expired).Minus(e.live), func(unseen frontier.Range) bool {
+		return slices.ContainsFunc(l.timers, func(t timer) bool { return t.setAt != 0 && t.origin == unseen.Origin })
+	})
+}
+
+// renews reports whether a renewal has brought back the write of a dormant count.
+func (h *Head) renews(t Type, d dormant) bool {
+	return t == h.Type && h.Live.Has(d.write) && h.renewal.back.Has(d.write) && d.stamp >= h.LeastStamp(t)
+}
+
+// wakes picks the dormant counts of a that count again: those that the renewing island had, and the first that has
+// come back, which may have grown since that island left. Any others began after the expiry, and have expired too.
+func (h *Head) wakes(t Type, a *Sibling) func(dormant) bool {
+	eras, first := map[frontier.Dot]int64{}, int64(math.MaxInt64)
+	for _, d := range a.base.spent.asleep() {
+		if h.renews(t, d) {
+			eras[d.write] = max(eras[d.write], d.window) // a write may have taken in earlier windows
+		}
+	}
+	for _, era := range eras {
+		first = min(first, era)
+	}
+	return func(d dormant) bool { return h.renews(t, d) && (eras[d.write] == first || h.renewal.had.Has(d.write)) }
+}
+
+// WakesOthers reports whether h may wake other counts than an earlier head did.
+func (h *Head) WakesOthers(earlier *Head) bool {
+	return !slices.Equal(earlier.renewal.back, h.renewal.back) || !slices.Equal(earlier.renewal.had, h.renewal.had)
+}

@@ -1,0 +1,11 @@
+# A written-off site's edit joins a later hash of that name (open)
+
+**Found by** a model-run tester. Release 0.4.0 has it too.
+
+**How it shows.** A far site sets a field in a split. The others delete the hash, write that site off with `atoll forget --lost`, free the marker, and make the hash again. When the site returns, its field is in the new hash, with no conflict. If the hash was not made again, or the site was forgotten without `--lost`, the edit is a conflict.
+
+**Cause,** by reading. A head is judged by the freed deletes only if its key has no sibling (`floors.outlived`), so the two heads unite. The row has no freed time of its own that beats the edit.
+
+**Fix.** None has been tried. It takes a write-off of a site that was only cut off.
+
+**Test.** The open case `ops/written-off-edit-joins-a-remade-hash`.

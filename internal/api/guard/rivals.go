@@ -34,7 +34,7 @@ const (
 	timed     // given a deadline, or rid of one
 	tried     // written from what the host has read; the rest are special cases of it
 	rewritten // likewise, and all of it has been replaced
-	taken     // deleted on a condition, or for its value
+	added     // a stream has got an entry
 	edited    // by a script, a STORE or a SETRANGE, in a part that the node does not know
 	kinds
 )
@@ -62,7 +62,7 @@ func kindOf(op *record.Op) int {
 		return timed
 	case record.Del:
 		if op.Cond == record.Derived || op.Cond == record.IfEqual || op.WantOld {
-			return taken
+			return tried
 		}
 		return deleted
 	case record.Copy:
@@ -70,9 +70,10 @@ func kindOf(op *record.Op) int {
 	case record.SetRange, record.Declare, record.Gather: // which may be from the key itself
 		return edited
 	case record.Append, record.Read, record.Require,
-		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Script,
-		record.AddEntry, record.OnStream:
+		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Script, record.OnStream:
 		return tried
+	case record.AddEntry:
+		return added
 	}
 	if op.Kind == record.Set && (op.Cond != record.Always || op.WantOld) || op.Kind == record.SetScore && (op.Cond != record.Always || op.Delta != 0) {
 		return rewritten

@@ -22,7 +22,6 @@ func opCount(command string) int {
 func TestADepartedClientsCommandUndoesNoLaterWriteWithoutATrace(t *testing.T) {
 	for _, pair := range [][2]string{
 		{"HSET k f old", "RENAME draft k"}, {"XADD k * f old", "COPY draft k REPLACE"},
-		{"MSET k old j old", "GETDEL k"},
 	} {
 		t.Run(fmt.Sprint(pair), func(t *testing.T) {
 			t.Parallel()
@@ -78,7 +77,7 @@ func TestADepartedClientsCommandRunsIfItCanUndoNothing(t *testing.T) {
 		gotAhead       bool
 	}{
 		{"HSET k f old", "HSET k g new", true}, {"XADD k * f old", "XADD k * f new", true}, {"APPEND k old", "GETSET k new", true},
-		{"HINCRBY k f 1", script, true}, {"ATOLL.EXEC 2 INCR k 3 EXPIRE k 9", script, true}, {script, "INCR k", true}, {script, "GETDEL k", true}, {"INCR k", "SET k 0 NX", true},
+		{"HINCRBY k f 1", script, true}, {"ATOLL.EXEC 2 INCR k 3 EXPIRE k 9", script, true}, {script, "INCR k", true}, {script, "GETDEL k", true}, {"ATOLL.EXEC 4 HSET log f v 3 SET k 1", "GETDEL k", true}, {"INCR k", "SET k 0 NX", true},
 		{"SADD k job", "RENAME k batch", true}, {"SET k old", "ATOLL.EXEC 2 GET k 3 SET j 1", true},
 		// These rivals may have been answered before the command was sent.
 		{"HSET k f old", "RENAME draft k", false},
@@ -130,5 +129,12 @@ func TestADepartedClientsTrimRemovesNoLaterEntry(t *testing.T) {
 		if !bytes.EqualFold(got, []byte(want)) {
 			t.Errorf("%s has become %q", command, got)
 		}
+	}
+}
+
+func TestADepartedClientsTrimRunsBesideAConsumer(t *testing.T) {
+	ops := handedOver(t, "XADD k MAXLEN 5 * f v", "XACK k g 1-1", order.Saved, true)
+	if _, trims := stream.WithoutTrim(ops[len(ops)-1].Value); !trims {
+		t.Error("it has lost its trim")
 	}
 }

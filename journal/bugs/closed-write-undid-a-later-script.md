@@ -23,7 +23,7 @@ That holds only for a rival that was surely sent after the command had come. Rea
 
 **So did the second, on a smaller scale.** The same tester lost 353 to 504 of 600 scripts beside a `GETDEL` collector (`commands-run/closed-scripts-are-dropped-beside-a-collector`), and some adds beside a `ZUNIONSTORE` in place. Neither is a ground any more. 240 closed scripts on one key also left 211 conflicts. A rival whose own input had ended now asks for none, which leaves 0 to 13.
 
-**And the third.** Another tester lost 39 to 72 of 96 transactions that set a key which a `GETDEL` collects (`commands-run/closed-transactions-are-dropped-beside-a-collector`). Capped streams also lost every trim beside a consumer. Now only a plain `SET` or `DEL`, or a move onto the key, leaves a command out, and only an `XADD` takes its trim. Each time I had widened what counts as the app's next write, and each time it was more often another app's.
+**And the third.** Another tester lost 39 to 72 of 96 transactions that set a key which a `GETDEL` collects (`commands-run/closed-transactions-are-dropped-beside-a-collector`). Capped streams also lost every trim beside a consumer (`commands-run/closed-adds-never-trim-beside-a-consumer`). Now only a plain `SET` or `DEL`, or a move onto the key, leaves a command out, and only an `XADD` takes its trim. Each time I had widened what counts as the app's next write, and each time it was more often another app's.
 
 The first tester also found an older loss: a closed client's `INCR` was dropped if a `SET k 0 NX` got ahead (`sessions/closed-increment-is-dropped-after-set-nx`). It now runs after it.
 

@@ -224,6 +224,7 @@ By the name of the file.
 - [A backup gave up on a merge that moved, and waited for one that had ended](bugs/backup-misjudged-a-merge.md)
 - [A backup mixed two moments of one key](bugs/backup-mixed-moments.md)
 - [A backup by a user who may read nearly all keys did not say what it lacked](bugs/backup-of-most-keys-said-nothing.md)
+- [A backup under a slow mesh clock lost its timed keys](bugs/backup-under-a-slow-clock-lost-keys.md)
 - [One bad byte in a log cost a keeper its sound parcels](bugs/bad-log-cost-sound-parcels.md)
 - [The bed board took two beds for one click, and called an old count live](bugs/bed-board-lost-link.md)
 - [A restarted keeper waited for writes that were never saved](bugs/bequest-of-a-dropped-tail.md)
@@ -234,6 +235,7 @@ By the name of the file.
 - [A blocked reader with no keeper got no error, and skipped entries](bugs/blocked-reader-skipped-entries.md)
 - [A blocking read behind a large reply crashed its node](bugs/blocking-read-behind-a-large-reply-crashed-its-node.md)
 - [Bulk writes at the host's site sent the host to and fro](bugs/bulk-writes-unseated-the-host.md)
+- [A busy connection's slow pipeline counted twice after a kill](bugs/busy-connections-pipeline-counted-twice.md)
 - [A busy node's subscribers lost confirmed messages](bugs/busy-node-lost-other-channels-messages.md)
 - [A subscriber with many patterns got no replies, and its node never stopped](bugs/busy-subscriber.md)
 - [A busy subscriber's commands went unanswered over TLS](bugs/busy-tls-subscriber.md)
@@ -246,7 +248,9 @@ By the name of the file.
 - [A restarted cache refused while its last keeper stayed off](bugs/cache-waited-for-its-last-keeper.md)
 - [In a merge, caches turned to the other side's keeper, and then refused every read](bugs/caches-crossed-a-merge.md)
 - [A cancelled or held-up write replaced its app's next](bugs/cancelled-write-ran-late.md)
+- [A carried file made conflicts of expired fields, and their keys were not listed](bugs/carried-conflicts-were-not-listed.md)
 - [A carried file split a mesh in the middle of its upgrade](bugs/carried-file-split-an-upgrade.md)
+- [A written-off site's losers were on one disk only](bugs/carried-losers-died-with-one-node.md)
 - [A carried member was lost at its second expiry](bugs/carried-member-was-lost-at-its-second-expiry.md)
 - [A carried member was lost if it expired at home while its file was packed](bugs/carried-member-was-lost-while-its-file-was-packed.md)
 - [Carried values vanished behind a slow clock](bugs/carried-values-vanished-behind-a-slow-clock.md)
@@ -264,12 +268,15 @@ By the name of the file.
 - [A closed connection's command was half applied](bugs/closed-command-was-cut-in-half.md)
 - [A closed connection's `XREADGROUP` ended its node](bugs/closed-group-read-ended-the-node.md)
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
+- [A closed connection's write undid its app's later script, move or removal](bugs/closed-write-undid-a-later-script.md)
 - [A conflict kept both runs of an ID](bugs/conflict-kept-a-doubled-increment.md)
 - [Consumer groups outgrew a full store](bugs/consumer-groups-outgrew-a-full-store.md)
 - [An old copy of a folder answered for its original](bugs/copied-folder-answered-for-its-original.md)
 - [A key that was copied in a merge showed half of a transfer](bugs/copy-in-a-merge-showed-half-a-transfer.md)
 - [A reader missed what was added to a copy that was put back](bugs/copy-reused-a-runs-numbers.md)
 - [A stock with many corrections hung every host](bugs/corrected-stock-hung-every-host.md)
+- [A correction went to the wrong value, or to none](bugs/correction-missed-its-value.md)
+- [A correction, or an expiry, rested on a state that a merge only passes through](bugs/correction-rested-on-a-passing-state.md)
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
 - [Counts after two expiries did not add up](bugs/counts-after-two-expiries-did-not-add-up.md)
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
@@ -304,16 +311,12 @@ By the name of the file.
 - [A promoted cache called its empty store whole](bugs/empty-copy-became-whole.md)
 - [An empty node called a good password wrong](bugs/empty-node-called-a-password-wrong.md)
 - [An empty node published for `default` after it was turned off](bugs/empty-node-served-default.md)
+- [A renewal that had run out ended a third site's new count](bugs/ended-renewal-ended-a-new-count.md)
 - [Nodes that exchanged addresses never met again](bugs/exchanged-addresses.md)
+- [A field's expired counts were added to its new one](bugs/expired-field-joined-a-new-count.md)
 - [An expired hash refused a write](bugs/expired-hash-refused-a-write.md)
 - [Expired hashes kept an empty store full](bugs/expired-hashes-kept-an-empty-store-full.md)
 - [An expired member became a conflict at its key's next `DEL` (partly open)](bugs/expired-member-became-a-rival.md)
-- [A new mesh takes the slower of its first two clocks (open)](bugs/founding-takes-the-slower-clock.md)
-- [Old and new nodes listed different conflicts (partly open)](bugs/old-and-new-nodes-listed-different-conflicts.md)
-- [A carried file made conflicts of expired fields, and their keys were not listed](bugs/carried-conflicts-were-not-listed.md)
-- [Messages that waited for a link crossed a split at its heal](bugs/queued-messages-crossed-a-split.md)
-- [A member under an empty head left the conflicts until it was archived](bugs/stray-member-was-not-listed.md)
-- [Three leads on conflicts and deleted members](bugs/leads-on-conflicts.md)
 - [Expired members became conflicts with no split](bugs/expired-members-became-conflicts.md)
 - [An export held half an MSET](bugs/export-half-mset.md)
 - [A failed trim of the history kept the disks full](bugs/failed-history-trim-filled-the-disks.md)
@@ -328,10 +331,12 @@ By the name of the file.
 - [Rows that a host fetched in a merge stopped other writes](bugs/fetches-filled-a-link-in-a-merge.md)
 - [A host gave way while it waited to ask for six records](bugs/few-due-records.md)
 - [A cache's retries waited behind a replay of almost nothing](bugs/few-held-writes.md)
+- [The file of a written-off site lost its collections](bugs/file-of-a-lost-site-lost-members.md)
 - [Finished exports refused the next](bugs/finished-exports-refused-the-next.md)
 - [Two kinds of first read missed the client's own write](bugs/first-watch-and-empty-token.md)
 - [The fixes cost the full-size drill its last spare processors](bugs/fixes-starved-the-full-size-drill.md)
 - [Flags given on a full disk were never remembered](bugs/flags-lost-on-a-full-disk.md)
+- [The test of an abandoned HTTP write failed on a busy machine](bugs/flaky-abandoned-http-write.md)
 - [A flapping or faded radio was never left for a sound path](bugs/flapping-beside-a-sound-path.md)
 - [The judges' excuses for flapping paths are too wide](bugs/flapping-excuses.md)
 - [A flapping radio stopped the healthy side](bugs/flapping-path.md)
@@ -341,6 +346,7 @@ By the name of the file.
 - [After `atoll forget`, `MGET` showed half an `MSET`](bugs/forget-showed-half-an-mset.md)
 - [A forgotten site's earlier write undid a freed delete](bugs/forgotten-site-undid-a-delete.md)
 - [An export left formulas live after a line break](bugs/formula-after-line-break.md)
+- [A new mesh takes the slower of its first two clocks (open)](bugs/founding-takes-the-slower-clock.md)
 - [A freed delete beat a late site's adds](bugs/freed-delete-beat-a-late-sites-adds.md)
 - [Reads miss a write whose holders are frozen (open)](bugs/frozen-holders.md)
 - [A full disk forgot a new password](bugs/full-disk-forgot-the-password.md)
@@ -405,6 +411,7 @@ By the name of the file.
 - [Increments wait over 5 s in a merge over a lossy satellite (open)](bugs/increments-wait-in-a-satellite-merge.md)
 - [An island came back into a view in pieces](bugs/island-returned-in-pieces.md)
 - [A keeper that was 8 MB behind became host over a thin link](bugs/keeper-far-behind-took-the-island.md)
+- [A keeper refused a `PEEK` of a key that it had](bugs/keeper-refused-a-peek.md)
 - [An island with no keeper said that a key had no losers](bugs/keeperless-history-looked-empty.md)
 - [After a restart, an island with no keeper refused the keys that it had written](bugs/keeperless-island-forgot-its-keys.md)
 - [Keepers differed over a group from before the upgrade](bugs/keepers-differed-over-an-upgraded-group.md)
@@ -423,6 +430,7 @@ By the name of the file.
 - [A standby's late tail granted a lock twice and undid saved decrements](bugs/late-tail-undid-saved-writes.md)
 - [Leaders that kept stalling stopped a far site's writes for as long as that lasted](bugs/leaders-that-keep-stalling.md)
 - [Leaders that woke together saved beside the new host](bugs/leaders-that-wake-together.md)
+- [Three leads on conflicts and deleted members](bugs/leads-on-conflicts.md)
 - [A limited user's backup did not say that it left keys out](bugs/limited-backup-said-nothing.md)
 - [A link kept one root key for life, and a snapshot repeated its nonces](bugs/link-keys.md)
 - [Keys that were stolen once opened a link for life, and a snapshot could repeat nonces](bugs/links-kept-their-first-keys.md)
@@ -469,6 +477,7 @@ By the name of the file.
 - [New addresses stopped a site's writes for 6 s](bugs/new-subnet-stopped-writes.md)
 - [With every node wiped, no tool pointed to `recover`](bugs/no-word-of-recover.md)
 - [A host's crash cost a second more when the tree turned round](bugs/offer-lost-as-the-tree-turned.md)
+- [Old and new nodes listed different conflicts (partly open)](bugs/old-and-new-nodes-listed-different-conflicts.md)
 - [Small writes to keys with large values or losers were refused for ever](bugs/old-data-refused-writes.md)
 - [A keeper with an old disk ignored its witness if it had started alone](bugs/old-disk-that-starts-alone.md)
 - [A horizon of an earlier release removed new losers](bugs/old-horizon-after-an-upgrade.md)
@@ -521,6 +530,7 @@ By the name of the file.
 - [A pipeline of writes to small hashes was refused in a merge](bugs/pipeline-of-hsets-was-refused-in-a-merge.md)
 - [A pipeline that read its own writes ran out of time](bugs/pipeline-that-read-its-writes-was-refused.md)
 - [A limited user's pipelined read got NOPERM](bugs/pipelined-read-got-noperm.md)
+- [In a merge, a pipeline's plain reads went back](bugs/pipelined-read-went-back-in-a-merge.md)
 - [A polite stop failed writes when the duty crossed a long link](bugs/polite-stop-over-a-long-link.md)
 - [A polite stop took over 5 s, or stayed standby](bugs/polite-stop-overran.md)
 - [An app that polled its watch fell ever further behind](bugs/polled-watch-fell-behind.md)
@@ -530,6 +540,7 @@ By the name of the file.
 - [A write that a proxy held replaced its app's next](bugs/proxy-held-write.md)
 - [Publishers stalled a node with many subscribers or patterns](bugs/publishers-stalled-their-subscribers-node.md)
 - [Pipelined transactions lost their messages, and the Go client's could hold none](bugs/publishing-transactions-lost-messages.md)
+- [Messages that waited for a link crossed a split at its heal](bugs/queued-messages-crossed-a-split.md)
 - [A quiet keeper with many hashes froze every two minutes](bugs/quiet-keeper-froze-for-a-collection.md)
 - [A slow client of `ATOLL.WATCH` was sent old values (fixed in the node)](bugs/raw-watch-gave-old-values.md)
 - [A slow app's watched values grew old in its socket](bugs/raw-watch-piled-up-in-the-socket.md)
@@ -558,7 +569,6 @@ By the name of the file.
 - [A renewed counter lacked the increments that had expired on the other side](bugs/renewed-counter-lacked-expired-increments.md)
 - [A renewed counter lost to the count that followed its expiry](bugs/renewed-counter-lost-to-a-new-count.md)
 - [A renewed field's count lost to the one that followed its expiry](bugs/renewed-fields-count-was-replaced.md)
-- [A renewed collection lacked what had expired at a third site](bugs/third-sites-expired-members-stayed-gone.md)
 - [A renewed hash came back without a field](bugs/renewed-hash-came-back-without-a-field.md)
 - [A renewed stream's reader got its entries again (partly open)](bugs/renewed-stream-repeated-its-entries.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
@@ -671,6 +681,7 @@ By the name of the file.
 - [A cache that was stopped refused as if it had crashed](bugs/stop-was-saved-as-a-crash.md)
 - [A store that outgrew memory crash-looped its keepers](bugs/store-outgrew-memory.md)
 - [A copy within the limits was refused if its target had the same members](bugs/store-over-old-members-was-refused.md)
+- [A member under an empty head left the conflicts until it was archived](bugs/stray-member-was-not-listed.md)
 - [In a merge, commands on a stream missed the app's own entries and group](bugs/stream-commands-missed-own-entries.md)
 - [Two tests of long input failed under the race detector](bugs/stream-tests-under-the-race-detector.md)
 - [A stream was joined under a head that had expired](bugs/stream-was-joined-under-an-expired-head.md)
@@ -683,10 +694,12 @@ By the name of the file.
 - [Sweeps while the last fixes came in](bugs/sweeps-during-the-fixes.md)
 - [Sweeps during the fixes for release 0.4](bugs/sweeps-of-0.4.md)
 - [A take, a put and a take in one transaction were never accepted](bugs/take-put-take-was-refused.md)
+- [Takes were refused for some seconds after a holder restarted in a merge](bugs/takes-refused-after-a-restart-in-a-merge.md)
 - [A member's tally began again after a `DEL`](bugs/tally-began-again-after-a-delete.md)
 - [A site that rejoined over a thin link could not use its own collections](bugs/thin-merge-refused-collection-writes.md)
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
 - [A third island's collection undid an expiry](bugs/third-collection-undid-an-expiry.md)
+- [A renewed collection lacked what had expired at a third site](bugs/third-sites-expired-members-stayed-gone.md)
 - [An uncertain write outlived its session's `DEL` beside a third site's hash (partly open)](bugs/third-sites-hash-dropped-a-doubted-delete.md)
 - [Bulk writes from a third site moved the host](bugs/third-sites-writes-moved-the-host.md)
 - [Four seconds alone gave a keeper 25 s more of old reads](bugs/time-alone-renewed-an-excuse.md)
@@ -694,6 +707,7 @@ By the name of the file.
 - [A token protected only its last 64 doubts](bugs/token-forgot-its-older-doubts.md)
 - [A token from before a recovery was told to try again for ever](bugs/token-from-before-a-recovery.md)
 - [A token let guesses of a given secret be tested](bugs/token-tests-a-given-secret.md)
+- [Tokens outgrow their limit after thousands of standby crashes](bugs/tokens-outgrow-their-limit.md)
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
 - [Five misleading tools that a new operator still found](bugs/tools-that-still-misled.md)
 - [One transaction deposed host after host](bugs/transaction-deposed-the-host.md)
@@ -739,11 +753,12 @@ By the name of the file.
 - [After a thin link failed, a write built on an older row than its app had seen](bugs/write-built-on-an-older-row.md)
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
 - [A transaction that wrote its keys showed half of a transfer](bugs/writing-transaction-showed-half-a-transfer.md)
+- [A written-off site's edit joins a later hash of that name (open)](bugs/written-off-edit-joins-a-remade-hash.md)
 - [A written-off site erased the other sites' new increments](bugs/written-off-site-erased-new-increments.md)
 - [A written-off site lowered the versions of missing keys](bugs/written-off-site-lowered-versions.md)
-- [A written-off site's new keys go to the history (open)](bugs/written-off-sites-new-keys-go-to-the-history.md)
 - [A written-off site's fields vanished in a carried merge](bugs/written-off-sites-fields-vanished-by-file.md)
 - [A written-off site's merge never ended](bugs/written-off-sites-merge-never-ended.md)
+- [A written-off site's new keys go to the history (open)](bugs/written-off-sites-new-keys-go-to-the-history.md)
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
 - [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)
 - [XADD with an exact trim left entries in a merge](bugs/xadd-did-not-trim-in-a-merge.md)

@@ -8,7 +8,8 @@ See Head.wakes, in internal/data/record/dormant.go.
 In the control the north adds nothing.
 """
 
-from _islands import App, Islands
+from _counts import KEYS, count, totals_of
+from _islands import Islands
 from lib.byhand import World, judge
 from lib.case import need, sleep
 
@@ -16,25 +17,20 @@ from lib.case import need, sleep
 def test(world: World, control: bool) -> tuple[bool, str]:
     mesh = Islands(world)
     north, south = mesh.app("n"), mesh.app("s")
-    keys = "total", "meals", "calls"
-
-    def count(app: App, n: int) -> None:
-        app("ATOLL.EXEC", 3, "INCRBY", "total", n, 4, "HINCRBY", "meals", "hall", n, 4, "ZINCRBY", "calls", n, "hall")
-
     sleep(3)  # The feature level rises.
     count(north, 100)
     mesh.arrange("ns")
     mesh.arrange("n", "s")
-    for key in keys:
+    for key in KEYS:
         south("EXPIRE", key, 1)
-    need(15, "the keys did not expire", lambda: south("EXISTS", *keys) == 0)
+    need(15, "the keys did not expire", lambda: south("EXISTS", *KEYS) == 0)
     count(south, 5)
     sleep(2)
     if not control:
         count(north, 3)
     mesh.heal()
-    totals = south("GET", "total"), south("HGET", "meals", "hall"), south("ZSCORE", "calls", "hall")
-    listed = [[c["value"] for c in south.conflicts(key)] for key in keys]
+    totals = totals_of(south)
+    listed = [[c["value"] for c in south.conflicts(key)] for key in KEYS]
     return totals != ("5",) * 3, f"a string, a field and a score merged as {totals}, with the conflicts {listed}"
 
 

@@ -7,7 +7,8 @@ Cause: the new count replaced the marker that had the south's tallies. See inter
 In the control the south adds both before the deadline.
 """
 
-from _islands import App, Islands
+from _counts import KEYS, count, totals_of
+from _islands import Islands
 from lib.byhand import World, judge
 from lib.case import need, sleep
 
@@ -15,27 +16,22 @@ from lib.case import need, sleep
 def test(world: World, control: bool) -> tuple[bool, str]:
     mesh = Islands(world)
     north, south = mesh.app("n"), mesh.app("s")
-    keys = "total", "meals", "calls"
-
-    def count(app: App, n: int) -> None:
-        app("ATOLL.EXEC", 3, "INCRBY", "total", n, 4, "HINCRBY", "meals", "hall", n, 4, "ZINCRBY", "calls", n, "hall")
-
     sleep(3)  # The feature level rises.
     count(north, 100)
-    for key in keys:
+    for key in KEYS:
         north("EXPIRE", key, 12)
     mesh.arrange("ns")
     mesh.arrange("n", "s")
     count(south, 3)
-    for key in keys:
+    for key in KEYS:
         north("EXPIRE", key, 900)
     if control:
         count(south, 5)
-    need(15, "the keys did not expire", lambda: south("EXISTS", *keys) == 0)
+    need(15, "the keys did not expire", lambda: south("EXISTS", *KEYS) == 0)
     if not control:
         count(south, 5)
     mesh.heal()
-    totals = south("GET", "total"), south("HGET", "meals", "hall"), south("ZSCORE", "calls", "hall")
+    totals = totals_of(south)
     return totals != ("108",) * 3, f"a string, a field and a score of 100, 3 and 5 merged as {totals}"
 
 

@@ -66,5 +66,10 @@ All of `tidewater`, in the order of the runs. *Now* has the six pages and the ch
 | Now | 637 | 12.63 | 7.44 | 6.77 | 2,228; 2,167 | Waits broken |
 | Before the fixes | 34 | 5.21 | 5.21 | 3.25 | 2,185; 2,252 | Waits broken |
 | Now | 7 | 4.48 | 4.48 | 3.80 | 2,234; 2,271 | Kept |
+| Now, with later fixes | 328 | 6.06 | 6.06 | 4.31 | 2,286; 2,209 | Waits broken |
+| The same | 11 | 5.54 | 5.54 | 3.47 | 2,223; 2,293 | Waits broken |
+| Before the fixes | 486 | 11.86 | 5.16 | 5.76 | 2,137; 2,170 | Waits broken |
+| Now, with later fixes | 23 | 5.20 | 4.72 | 5.20 | 2,225; 2,310 | Waits broken |
 
-One build's waits differ by more than the builds do. So the gain in processor time is shown, but these few runs only suggest its effect on the waits. The drill still has no margin.
+**The promise of 5 s is not won back.** Of the three runs with little stolen, one kept it, and two had 2 and 8 writes over it. The one such run of the older build had 4. Against that run, keepers and caches still take about 2% more time.
+One build's waits differ by more than the builds do. So the pages' gain in processor time is shown, but their effect on the waits is not. The drill still has no margin.

@@ -13,8 +13,10 @@
 
 **What was rejected.** Waking only the first window needs one set less. But it leaves out the second, if a member is renewed in two splits and not written between them. Marking an edit's records as lapsed needs no new set, but shuts out a third site's later renewal.
 
-**Left.** The change of deadline counts as unseen if its log has any write of the collection that the other side lacks. So if a long deadline was set before the split, the south shortens it, and the north edits the collection in that same log, the old count is still added. Telling those apart would take the record of its last `EXPIRE` in every head. The windows that are left out may be listed as conflicts, from their shelves.
+At first a change of deadline counted as unseen if its log had any write that the other side lacked. On a real mesh one side keeps its log, so its edit under an old, longer deadline still passed for a renewal. A head now names the deadlines that it has shortened.
 
-**Test.** Seven stories in `TestARenewedCountIsWholeBesideOneThatHasBegunSince`, and the cases `types/ended-field-joins-a-new-count` and `types/expired-windows-join-a-renewed-field`. `TestNoRunIsTakenFromACountThatNeverHadIt` expected the wrong sum for a field, and now expects what a string gives.
+**Left.** The old count is still added if the south first extends that old deadline and then shortens its own, while the north edits in the log that set it (`TestOpenAnEditPassesForARenewalAfterTwoChangesOfDeadline`). Telling those apart would take the record of its last `EXPIRE` in every head. The windows that are left out may be listed as conflicts, from their shelves.
 
-**Cost.** It needs feature level 2. A head that a renewal has brought back has two more sets of records, until it expires again. Other heads are unchanged.
+**Test.** Nine stories in `TestARenewedCountIsWholeBesideOneThatHasBegunSince`, and the cases `types/ended-field-joins-a-new-count` and `types/expired-windows-join-a-renewed-field`. `TestNoRunIsTakenFromACountThatNeverHadIt` expected the wrong sum for a field, and now expects what a string gives.
+
+**Cost.** It needs feature level 2. A head that a renewal has brought back has two more sets of records, until it expires again. One whose deadline was shortened has about 20 more bytes, and 15 for each further log. Other heads are unchanged.

@@ -9,7 +9,8 @@ import (
 //
 //	extent = headMark, event and marks, live, deleted, expired, endedAt, deletedAt,
 //	         and at feature level 2: adds if it is marked, optionally tends, chores if that is not empty,
-//	         and then if it revives: predating, lapsed, optionally apart, and after that optionally a renewal
+//	         and then if it revives: predating, lapsed, optionally apart, and after that optionally a renewal,
+//	         or all of those whether it revives or not, then shortened, and a byte that says if it does
 type extent struct {
 	event                  Event
 	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
@@ -28,7 +29,8 @@ type extent struct {
 
 	apart frontier.Frontier // had expired before they met the rest, and so are no rivals of those; see setApart
 
-	renewal renewal
+	renewal   renewal
+	shortened frontier.Frontier // by origin, the setAt of timers that an earlier deadline has replaced; see renewed_head.go
 }
 
 // headMark makes a text of an extent, so that no increment counts on one.
@@ -62,19 +64,25 @@ func (e *extent) encode() []byte {
 		b[len(headMark)] |= hasAdds
 		b = e.adds.Append(b)
 	}
-	if len(e.tends) > 0 || e.revives {
+	shortens := len(e.shortened) > 0
+	if len(e.tends) > 0 || e.revives || shortens {
 		b = e.tends.Append(b)
 	}
 	if len(e.tends) > 0 {
 		b = e.chores.Append(b)
 	}
-	if e.revives {
-		if b = e.lapsed.Append(e.predating.Append(b)); len(e.apart)+len(e.renewal.back) > 0 {
+	if e.revives || shortens {
+		if b = e.lapsed.Append(e.predating.Append(b)); len(e.apart)+len(e.renewal.back) > 0 || shortens {
 			b = e.apart.Append(b)
 		}
-		if len(e.renewal.back) > 0 {
+		if len(e.renewal.back) > 0 || shortens {
 			b = e.renewal.had.Append(e.renewal.back.Append(b))
 		}
+	}
+	if shortens && e.revives {
+		b = append(e.shortened.Append(b), 1)
+	} else if shortens {
+		b = append(e.shortened.Append(b), 0)
 	}
 	return b
 }
@@ -106,6 +114,9 @@ func (a *base) extent() extent {
 	}
 	if r.Len() > 0 {
 		e.renewal = renewal{frontier.Read(r), frontier.Read(r)}
+	}
+	if r.Len() > 0 {
+		e.shortened, e.revives = frontier.Read(r), r.Byte() != 0
 	}
 	return e
 }
@@ -145,6 +156,7 @@ func (e *extent) expire(at int64) {
 
 func (e *extent) join(other extent) {
 	e.joinChores(other)
+	e.shortened = e.shortened.Union(other.shortened)
 	e.adds, e.upgraded, e.vacated = unionIfBoth(e.adds, other.adds), e.upgraded || other.upgraded, e.vacated || other.vacated
 	e.deleted, e.expired, e.endedAt = e.deleted.Union(other.deleted), e.expired.Union(other.expired), max(e.endedAt, other.endedAt)
 	e.live, e.deletedAt = e.live.Union(other.live).Minus(e.deleted), max(e.deletedAt, other.deletedAt)

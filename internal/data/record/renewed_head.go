@@ -34,10 +34,28 @@ func renewalAmong(extents []extent, lives []*life) (r renewal) {
 	return r
 }
 
-// missesTimer reports whether an app has changed the deadline of another head, in a log of which e lacks some writes.
+// noteShortened has the head s, which has a new deadline, name the longer ones that it replaces. Another island may still
+// have those when s has expired, and they are no renewal. A timer has a date only from feature level 2.
+func (s *Sibling) noteShortened(was *life) {
+	deadline := s.deadline()
+	if was == nil || deadline == 0 || s.base.kind != TypeHash && s.base.kind != TypeSortedSet {
+		return
+	}
+	for _, t := range was.timers {
+		if t.setAt > 0 && uint64(t.deadline) > uint64(deadline) {
+			e := s.base.extent()
+			e.shortened = e.shortened.Add(frontier.Range{Origin: t.origin, First: 1, Last: uint64(t.setAt)})
+			s.base.value = e.encode()
+		}
+	}
+}
+
+// missesTimer reports whether an app has changed the deadline of another head, in a log of which e lacks some writes, and e has not shortened that.
 func (e *extent) missesTimer(other *extent, l *life) bool {
 	return l != nil && slices.ContainsFunc(other.live.Minus(e.expired).Minus(e.live), func(unseen frontier.Range) bool {
-		return slices.ContainsFunc(l.timers, func(t timer) bool { return t.setAt != 0 && t.origin == unseen.Origin })
+		return slices.ContainsFunc(l.timers, func(t timer) bool {
+			return t.setAt != 0 && t.origin == unseen.Origin && !e.shortened.Has(frontier.Dot{Origin: t.origin, Seq: uint64(t.setAt)})
+		})
 	})
 }
 

@@ -276,6 +276,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	case op.Kind == Expire && op.Timing.Rule() != passed:
 		in.siblings[0] = winner.retimed(op, w)
 		s.touch(&in.siblings[0], op.Pins)
+		in.siblings[0].noteShortened(winner.life)
 	case op.Merging == Amends && existed:
 		in.siblings[0] = winner.amended(op, w)
 	default:

@@ -34,6 +34,8 @@ func TestARenewedCountIsWholeBesideOneThatHasBegunSince(t *testing.T) {
 		{"the other side only counts on", "string hash zset", parted + "a add T; b meets a; " + ends + "a add T; b add T; a meets b", 2, 1 + 4},
 		{"it only writes another member", "hash", parted + "a add T; b meets a; " + ends + "a add T; b put hash g; a meets b", 2 + 4, 1},
 		{"it counts on under an older, longer deadline", "string hash zset", parted + "a add T; a EXPIRE 999; b meets a; " + ends + "a add T; b add T; a meets b", 2, 1 + 4},
+		{"which it had set itself", "string hash zset", parted + "b add T; b EXPIRE 999; a meets b; " + ends + "a add T; b add T; a meets b", 2, 1 + 4},
+		{"it renews that deadline", "string hash zset", parted + "b add T; b EXPIRE 999; a meets b; b EXPIRE 999; " + ends + "a add T; b add T; a meets b", 7, 0},
 		{"it only sets the member", "hash zset", parted + "a add T; b meets a; " + ends + "a add T; b put T; a meets b", 4, 1 + 2},
 		{"a renewal follows an edit", "hash", parted + "a add T; " + renewed + ends + "a add T; c put hash g; a meets c; a put hash h; a meets b", 15, 0},
 		{"later counts have expired among partings", "hash zset", parted + "a put T; " + renewed + "a add T; " + strings.Repeat(ends+"a add T; a parts; ", 3) + "a meets b; a add T", 1 + 2 + 16 + 32, 4 + 8},
@@ -202,6 +204,15 @@ func TestNoCountWakesWithoutARenewal(t *testing.T) {
 				t.Fatalf("%b is back, after %s", shown&gone, strings.Join(story, "; "))
 			}
 		}
+	}
+}
+
+// Site b renews nothing, but a has not shortened the very deadline that b has.
+func TestOpenAnEditPassesForARenewalAfterTwoChangesOfDeadline(t *testing.T) {
+	const story = "a parts; b add hash f; b EXPIRE 99; a meets b; a EXPIRE 999; a EXPIRE 3; a waits 9; a add hash f; b add hash f; a meets b"
+	x, problem := tell(strings.Split(story, ";"))
+	if shown, _ := x.sites["a"].shown(); problem != "" || shown != 1+2+4 {
+		t.Errorf("it shows %d; %s: if it shows 2, %s", shown, problem, ifMended)
 	}
 }
 

@@ -15,8 +15,10 @@
 
 At first a change of deadline counted as unseen if its log had any write that the other side lacked. On a real mesh one side keeps its log, so its edit under an old, longer deadline still passed for a renewal. A head now names the deadlines that it has shortened.
 
+The sets were also first dropped at the next expiry. A fuzzer of limiters then listed the added count as a conflict, in 11 of 1,500 keys.
+
 **Left.** The old count is still added if the south first extends that old deadline and then shortens its own, while the north edits in the log that set it (`TestOpenAnEditPassesForARenewalAfterTwoChangesOfDeadline`). Telling those apart would take the record of its last `EXPIRE` in every head. The windows that are left out may be listed as conflicts, from their shelves.
 
-**Test.** Nine stories in `TestARenewedCountIsWholeBesideOneThatHasBegunSince`, and the cases `types/ended-field-joins-a-new-count` and `types/expired-windows-join-a-renewed-field`. `TestNoRunIsTakenFromACountThatNeverHadIt` expected the wrong sum for a field, and now expects what a string gives.
+**Test.** Eleven stories in `TestARenewedCountIsWholeBesideOneThatHasBegunSince`, and the cases `types/ended-field-joins-a-new-count` and `types/expired-windows-join-a-renewed-field`. `TestNoRunIsTakenFromACountThatNeverHadIt` expected the wrong sum for a field, and now expects what a string gives.
 
-**Cost.** It needs feature level 2. A head that a renewal has brought back has two more sets of records, until it expires again. One whose deadline was shortened has about 20 more bytes, and 15 for each further log. Other heads are unchanged.
+**Cost.** It needs feature level 2. A head that a renewal has brought back has two more sets of records from then on. One whose deadline was shortened has about 20 more bytes, and 15 for each further log. Other heads are unchanged.

@@ -151,7 +151,6 @@ func (s State) extentOf(winner *Sibling) extent {
 
 func (e *extent) expire(at int64) {
 	e.live, e.expired, e.endedAt = nil, e.expired.Union(e.live), max(e.endedAt, at)
-	e.renewal = renewal{}
 }
 
 func (e *extent) join(other extent) {
@@ -162,7 +161,7 @@ func (e *extent) join(other extent) {
 	e.live, e.deletedAt = e.live.Union(other.live).Minus(e.deleted), max(e.deletedAt, other.deletedAt)
 	if other.revives {
 		e.revives, e.predating, e.lapsed = true, e.predating.Union(other.predating), e.lapsed.Union(other.lapsed)
-		e.apart, e.renewal = e.apart.Union(other.apart), e.renewal.with(other.renewal, e.live)
+		e.apart, e.renewal = e.apart.Union(other.apart), e.renewal.with(other.renewal)
 	}
 }
 

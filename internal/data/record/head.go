@@ -70,7 +70,7 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 	}
 	if first.exists() {
 		e.join(extent{live: ofChores.Union(revived(united))})
-		e.renewal = e.renewal.with(renewalAmong(united, lives), e.live)
+		e.renewal = e.renewal.with(renewalAmong(united, lives))
 	} else {
 		e.join(extent{deleted: ofChores})
 	}

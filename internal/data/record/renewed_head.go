@@ -10,14 +10,14 @@ import (
 // A head that another island has only edited brings an expired collection's rows back beside a new one, as a renewed head does.
 // But only a renewal wakes a row's dormant count, and only the window that it has renewed. So a head says what came back that way.
 
-// A renewal has only live records.
+// A renewal outlasts its collection, whose added counts are no conflicts once it has ended.
 type renewal struct {
 	back frontier.Frontier // had expired in one island when another's renewal came
 	had  frontier.Frontier // those of them that the second had
 }
 
-func (r renewal) with(other renewal, live frontier.Frontier) renewal {
-	return renewal{r.back.Union(other.back).Intersect(live), r.had.Union(other.had).Intersect(live)}
+func (r renewal) with(other renewal) renewal {
+	return renewal{r.back.Union(other.back), r.had.Union(other.had)}
 }
 
 // renewalAmong is what the union of some heads adds to theirs.
@@ -62,6 +62,16 @@ func (e *extent) missesTimer(other *extent, l *life) bool {
 // renews reports whether a renewal has brought back the write of a dormant count.
 func (h *Head) renews(t Type, d dormant) bool {
 	return t == h.Type && h.Live.Has(d.write) && h.renewal.back.Has(d.write) && d.stamp >= h.LeastStamp(t)
+}
+
+// wokenBefore is some writes of a row that have ended together, with the counts that had woken by then.
+func (h *Head) wokenBefore(t Type, rivals State) State {
+	if !rivals.Forked() || len(h.renewal.back) == 0 {
+		return rivals
+	}
+	before := *h
+	before.Type, before.Live, before.deletedAt = t, h.renewal.back, 0
+	return before.Woken(t, rivals)
 }
 
 // wakes picks the dormant counts of a that count again: those that the renewing island had, and the first that has

@@ -172,7 +172,7 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	}
 	for way := range waysToEnd { // only writes that have ended together were rivals
 		rivals := hidden.only(func(a *Sibling) bool { return h.endOf(a.Dot) == way && (!beaten(a) || h.lapsed.Has(a.Dot)) })
-		lost = append(lost, rivals.withoutNeedless(t).Losing()...)
+		lost = append(lost, h.wokenBefore(t, rivals).withoutNeedless(t).Losing()...)
 	}
 	lost = slices.DeleteFunc(lost, func(a Sibling) bool { return beaten(&a) && a.exists() })
 	lost = append(lost, hidden.only(func(a *Sibling) bool { return beaten(a) && a.exists() }).siblings...)

@@ -41,6 +41,8 @@ func TestARenewedCountIsWholeBesideOneThatHasBegunSince(t *testing.T) {
 		{"later counts have expired among partings", "hash zset", parted + "a put T; " + renewed + "a add T; " + strings.Repeat(ends+"a add T; a parts; ", 3) + "a meets b; a add T", 1 + 2 + 16 + 32, 4 + 8},
 		{"it is renewed in two splits, and not written between them", "hash zset",
 			parted + "a put T; " + renewed + "a add T; " + ends + "a add T; a meets b; " + parted + renewed + ends + "a add T; a meets b", 15, 0},
+		{"the sum of both sides' counts expires", "string hash zset", parted + "a add T; " + renewed + "b add T; " + ends + "a add T; a meets b; " + ends + "a reads", 0, 0},
+		{"a conflict outlasts the new count", "hash zset", parted + "a add T; b meets a; " + ends + "a add T; b add T; a meets b; " + ends + "a reads", 0, 1 + 4},
 		{"the sum expires", "string hash zset", parted + "a put T; " + renewed + "a add T; " + ends + "a add T; a meets b; " + ends + "a add T; b meets a; a meets b", 8, 0},
 		{"the sum loses", "hash", parted + "a put T; b meets a; b EXPIRE 999; " + ends + "a add T; a meets b; a tidies; c put string; a meets c", 4, 1 + 2},
 		{"the field is set anew", "hash zset", parted + "a put T; " + renewed + ends + "a add T; a put T; a meets b", 4, 1},

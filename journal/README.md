@@ -398,6 +398,7 @@ By the name of the file.
 - [`PATCH` could not change a collection's deadline](bugs/http-patch-refused-collections.md)
 - [HTTP gave an unknown user `default`'s rights](bugs/http-unknown-user.md)
 - [A node on a busy machine froze itself for up to 14 s](bugs/huge-pages-froze-a-node.md)
+- [An ID that ran after an expired count stays doubled (open)](bugs/id-after-an-expired-count-stays-doubled.md)
 - [After a thin link failed, an ID ran twice on one connection](bugs/id-ran-twice-after-a-thin-link-failed.md)
 - [An ID with an expired run counted zero](bugs/id-with-an-expired-run-counted-zero.md)
 - [IDs alone made a store of one key full](bugs/ids-filled-the-store.md)
@@ -417,6 +418,7 @@ By the name of the file.
 - [Keepers differed over a group from before the upgrade](bugs/keepers-differed-over-an-upgraded-group.md)
 - [A list of changed keys left one out](bugs/key-list-left-out-a-key.md)
 - [Keys deleted in a backup stayed in memory](bugs/keys-deleted-in-a-backup-stayed-in-memory.md)
+- [A deleted key that names written-off records is not freed (open)](bugs/keys-that-name-written-off-records-stay.md)
 - [A keeper that came back behind stopped the reads of its site's caches](bugs/lagging-keeper.md)
 - [Large expired values stopped the sweep](bugs/large-expired-values-stopped-the-sweep.md)
 - [A large hash that had lost stopped every listing of conflicts](bugs/large-loser-stopped-every-listing.md)
@@ -570,6 +572,7 @@ By the name of the file.
 - [A renewed counter lost to the count that followed its expiry](bugs/renewed-counter-lost-to-a-new-count.md)
 - [A renewed field's count lost to the one that followed its expiry](bugs/renewed-fields-count-was-replaced.md)
 - [A renewed hash came back without a field](bugs/renewed-hash-came-back-without-a-field.md)
+- [A renewed member's count has needless conflicts (open)](bugs/renewed-members-count-has-needless-conflicts.md)
 - [A renewed stream's reader got its entries again (partly open)](bugs/renewed-stream-repeated-its-entries.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
 - [A repeated take blocked the take behind it](bugs/repeated-take-blocked-its-pipeline.md)

@@ -14,6 +14,6 @@
 
 **Cost.** It needs feature level 2. A file waits for one more write, or up to 2 s with no host. While one is packed, and for 5 s after, each write that replaces an expired member adds a row, until the floor passes it. If the file's site renews that collection, all those values are conflicts.
 
-**Left.** A maker gives up after three packings that each lose their host, and then has only the two words.
+**Left.** A maker gives up after three packings that each lose their host, and then has only the two words. `TestOpenAFileThatLosesItsHostInEveryPackingLosesARenewal` shows a renewed value lost so, on one of its two seeds. With a host killed every 2 to 3.5 s, 12 of 24 simulated runs lost one. No fix was tried.
 
 The rows have no bound while a site is away. With 60 members that expired every 40 ms, each file added 0.6 MB, and after six one renewed field had 273 conflicts. A cap would drop the value that a file has. A word that packing is over would shorten the 5 s, but must tell several makers apart. Neither was built.

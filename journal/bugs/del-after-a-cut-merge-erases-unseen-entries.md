@@ -22,4 +22,4 @@ A model-run tester of this fix found the same loss in sets and sorted sets, if s
 
 **Test.** `TestAnUnseenMemberOutlastsADelBesideItsOwnSitesRenewal` failed without it. The case is `record/del-and-far-renewal-erase-unseen-members`.
 
-**Cost.** After a removal or a new deadline, a head has its live records twice. As beside an add, a member of the spared records comes back even if the deleting side had got it.
+**Cost.** After a removal or a new deadline, a head has its live records twice. As beside an add, a member of the spared records comes back even if the deleting side had got it. That is open, in sets and sorted sets: `TestOpenADeletedMemberFromACutMergeComesBackWithARenewal`.

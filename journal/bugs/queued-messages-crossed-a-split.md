@@ -14,4 +14,4 @@
 
 **Cost.** Messages that are on their way when the host changes are now dropped, where they often arrived. `PUBLISH` has always allowed that loss. No bytes are added.
 
-**Not covered,** by reading: a message that has passed a node of 0.4.0, which has no stamp, and a node that had no host at all in the split.
+**Left.** A message that has passed a node of 0.4.0 has no stamp, and a node that had no host in the split keeps its term. `TestOpenAQueuedMessageCrossesASplitWithNoStampOrNoOtherHost` shows both.

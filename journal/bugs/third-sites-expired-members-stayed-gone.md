@@ -10,4 +10,4 @@
 
 **Test.** `TestARenewalBringsBackWhatHasExpiredAtEachOfTwoSites`, and `TestARenewedHashThatWasEmptiedBringsNothingBack` for the other case.
 
-**Cost.** None in bytes. A head sets only 16 ranges apart, and past those the order can still matter.
+**Cost.** None in bytes. A head sets only 16 ranges apart, and past those the order can still matter: with 20 more islands, the field is in neither the hash nor its history (`TestOpenARenewedHashLacksAFieldAfterTwentyIslandsHaveMerged`).

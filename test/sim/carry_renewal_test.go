@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -40,16 +41,51 @@ func TestAMemberThatAFileTookAwayOutlastsItsExpiryAtHome(t *testing.T) {
 	}
 }
 
+// packsFromAfar has a site c, whose node makes the file.
+var packsFromAfar = strings.Replace(twoTrios, "links:", `  - {name: c, nodes: 1, ram_gib: [4], lan: {rtt: 1ms, mbit: 100}}
+links:
+  - {name: ac, between: [a, c], kind: tunnel, rtt: 300ms, mbit: 30}`, 1)
+
+var expiringTeams = []string{"red", "green", "blue", "gold"}
+
+// replaceLead lets one of the hashes expire, and writes it again.
+func (b bench) replaceLead(node string, n int) {
+	team := expiringTeams[n%len(expiringTeams)]
+	b.send(node, expireIn(team, ms))
+	b.Run(20 * ms)
+	b.send(node, memberOps(record.TypeHash, team, record.Op{}, "lead", fmt.Sprint(n, "."))...)
+	b.Run(40 * ms)
+}
+
+// lostRenewals has site b renew the hashes of a file, and send its own back.
+func (b bench) lostRenewals(file []byte) (lost []string) {
+	b.bringIn("b-1", file)
+	carried := map[string]string{}
+	for _, team := range expiringTeams {
+		if got := b.contents(b.Machine("b-1"), team); !strings.HasPrefix(got, "missing") {
+			carried[team] = got
+			b.save("b-1", expireIn(team, time.Hour))
+		}
+	}
+	b.bringIn("a-1", b.fileOf("b-1"))
+	b.Run(3 * time.Second)
+	for team, renewed := range carried {
+		if got := b.contents(b.Machine("a-1"), team); !strings.Contains(got, renewed) {
+			lost = append(lost, fmt.Sprintf("%s was renewed, and the key has %q", renewed, got))
+		}
+	}
+	if len(carried) == 0 {
+		b.t.Error("the file has no hash")
+	}
+	return lost
+}
+
 // If packing is slow, each member is replaced again before the host hears that the file is done.
 func TestAMemberThatKeepsExpiringWhileAFileIsPackedOutlastsThat(t *testing.T) {
 	t.Parallel()
-	mesh := strings.Replace(twoTrios, "links:", `  - {name: c, nodes: 1, ram_gib: [4], lan: {rtt: 1ms, mbit: 100}}
-links:
-  - {name: ac, between: [a, c], kind: tunnel, rtt: 300ms, mbit: 30}`, 1)
-	teams := []string{"red", "green", "blue", "gold"}
 	for name, c := range map[string]struct{ lag, hostStopsAt time.Duration }{"quick": {}, "slow": {lag: 6 * time.Second}, "new host": {3 * time.Second, 2 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
-			onSeeds(t, mesh, idle(), func(b bench) {
+			onSeeds(t, packsFromAfar, idle(), func(b bench) {
 				b.cutOffB()
 				b.Machine("c-0").bulkLag = c.lag
 				if c.hostStopsAt != 0 {
@@ -60,34 +96,42 @@ links:
 					if maker.Carry != nil && maker.Err != nil {
 						b.t.Fatal(maker.Err)
 					}
-					team := teams[n%len(teams)]
-					b.send("a-1", expireIn(team, ms))
-					b.Run(20 * ms)
-					b.send("a-1", memberOps(record.TypeHash, team, record.Op{}, "lead", fmt.Sprint(n, "."))...)
-					b.Run(40 * ms)
+					b.replaceLead("a-1", n)
 				}
 				b.Machine("c-0").bulkLag = 0
-				b.bringIn("b-1", maker.file())
-				carried := map[string]string{}
-				for _, team := range teams {
-					if got := b.contents(b.Machine("b-1"), team); !strings.HasPrefix(got, "missing") {
-						carried[team] = got
-						b.save("b-1", expireIn(team, time.Hour))
-					}
-				}
-				b.bringIn("a-1", b.fileOf("b-1"))
-				b.Run(3 * time.Second)
-				for team, renewed := range carried {
-					if got := b.contents(b.Machine("a-1"), team); !strings.Contains(got, renewed) {
-						b.t.Errorf("%s was renewed, and the key has %q", renewed, got)
-					}
-				}
-				if len(carried) == 0 {
-					b.t.Error("the file has no hash")
+				if lost := b.lostRenewals(maker.file()); len(lost) > 0 {
+					b.t.Error(lost)
 				}
 			})
 		})
 	}
+}
+
+// See journal/bugs/carried-member-was-lost-while-its-file-was-packed.md.
+func TestOpenAFileThatLosesItsHostInEveryPackingLosesARenewal(t *testing.T) {
+	withControl(t, packsFromAfar, idle(), func(b bench, trigger bool) (bool, string) {
+		b.cutOffB()
+		far := b.Machine("c-0")
+		far.bulkLag = 2500 * ms
+		maker := far.carryOut()
+		for n := 0; maker.file() == nil; n++ {
+			if maker.Carry != nil && maker.Err != nil {
+				b.t.Fatal(maker.Err)
+			}
+			if host := cmp.Or(far.Node.Status().Host, "a-0"); n%50 == 25 && host != far.ID && (trigger || n < 50) {
+				b.stopFor(b.Machine(host), 700*ms, true)
+			}
+			if b.Machine("a-1").Running() {
+				b.replaceLead("a-1", n)
+			} else {
+				b.replaceLead("a-2", n)
+			}
+		}
+		far.bulkLag = 0
+		b.Run(3 * time.Second)
+		lost := b.lostRenewals(maker.file())
+		return len(lost) > 0, fmt.Sprint(lost)
+	})
 }
 
 // The host ends the hashes again as their heads come, before it has all the file's records.

@@ -62,3 +62,22 @@ func TestOpenAWrittenOffSitesNewKeyLosesToTheDeletesOfOthers(t *testing.T) {
 		return missing > 0, fmt.Sprint(missing, " keys that nobody deleted have no value")
 	})
 }
+
+// See journal/bugs/keys-that-name-written-off-records-stay.md.
+func TestOpenADeletedKeyThatNamesWrittenOffRecordsIsNotFreed(t *testing.T) {
+	t.Parallel()
+	o := withCacheAtA()
+	o.FreesEagerly = true
+	unjudged(t, slowMergePair, o, func(b bench) {
+		b.runs("a-1", "SADD crew old;SADD control old")
+		b.inMidMerge(func() { b.runs("b-1", "SADD crew far") })
+		b.runs("a-1", "SADD crew near")
+		b.cutMergeShort()
+		b.mustForget("a-1", true, "b-0", "b-1")
+		b.runs("a-1", "DEL crew control")
+		b.awaitDropped("control", "a-0")
+		b.Run(time.Minute)
+		left := b.Machine("a-0").Node.Store().State([]byte("crew"))
+		b.expectFailure(!left.IsZero(), "its marker is there a minute after the other key's has gone")
+	})
+}

@@ -327,3 +327,32 @@ func TestAMessageThatOvertakesItsHostsOpeningWaitsForIt(t *testing.T) {
 	is.run(time.Second)
 	expect(t, "receivers and messages", fmt.Sprint(*count, late.got), "1 [early]")
 }
+
+// Node 2 is apart when the message is published. See journal/bugs/queued-messages-crossed-a-split.md.
+func TestOpenAQueuedMessageCrossesASplitWithNoStampOrNoOtherHost(t *testing.T) {
+	for name, c := range map[string]struct {
+		oldRelay bool
+		apart    Route
+	}{"through the last release": {true, Route{Open: true, Host: 3, Epoch: 2}}, "to a node that had no host": {}} {
+		is := newIsland(t, "", "0", "1")
+		host, relay, far := is.nodes[0], is.nodes[1], is.nodes[2]
+		for _, n := range is.nodes {
+			n.route.Host, n.route.Epoch = 1, 1
+			n.Subscribe(Topic{Name: "c"}, 1)
+		}
+		relay.old = c.oldRelay
+		is.run(time.Second)
+		far.route, host.stuck = c.apart, true
+		far.LinkDown("1")
+		relay.LinkDown("2")
+		is.run(time.Second)
+		host.publish("c", "apart")
+		is.run(time.Second)
+		far.route = Route{Open: true, Parent: "1", Host: 1, Epoch: 5}
+		host.route.Epoch, relay.route.Epoch = 5, 5
+		is.run(time.Second)
+		host.stuck = false
+		is.run(time.Second)
+		expect(t, name+" (if none came, make this a plain test and remove the known issue)", far.got, "[apart]")
+	}
+}

@@ -19,4 +19,4 @@
 
 **Cost.** If a split cuts such a merge, that keeper and its caches refuse those commands on the collection until the heal, as they did plain reads. A queue that runs on scripts stops there, if the other side had changed it. After a restart, writes to any of its members are refused. In the merge, `XLEN`, `XRANGE`, `XPENDING` and `XINFO` can get `STALE` too, as on a consumer's node. With no note, a request tests one flag.
 
-**Left.** The note is saved within a second, so a crash before that forgets it. `TestOpenAKeeperThatCrashesAtOnceForgetsWhatAScriptHasShown` shows that. A keeper also misses rows that the host got in the last 100 ms. That is not rare: with a steady writer, a model-run tester saw a script's `HLEN` go back in 7 of 12 trials. It has no test: about 130 simulated runs on two sites did not show it.
+**Left.** The note is saved within a second, so a crash before that forgets it. `TestOpenAKeeperThatCrashesAtOnceForgetsWhatAScriptHasShown` shows that. A keeper also misses rows that the host got in the last 100 ms. That is not rare: with a steady writer, a model-run tester saw a script's `HLEN` go back in 7 of 12 trials. `TestOpenAScriptGoesBackOnFieldsThatTheHostHadOnlyJustGot` shows it, with fields that a merge brings from a third site. Fields that were written during the merge did not show it in the simulator.

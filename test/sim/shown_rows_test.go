@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -167,5 +168,36 @@ func TestOpenAKeeperThatCrashesAtOnceForgetsWhatAScriptHasShown(t *testing.T) {
 		b.Run(5 * time.Second)
 		o := b.runAll("b-1", "EVAL return(redis.call('SISMEMBER',KEYS[1],'2')) 1 crew")[0]
 		b.expectFailure(o.Fate == order.Saved && replyOf(o) == ":0\r\n", "a script missed a member that one had shown")
+	})
+}
+
+// The host gets site c's fields by a merge, and has yet to tell site b that it has them.
+func TestOpenAScriptGoesBackOnFieldsThatTheHostHadOnlyJustGot(t *testing.T) {
+	const length = "EVAL return(redis.call('HLEN',KEYS[1])) 1 ward"
+	mesh := strings.Replace(slowMergePair, "links:", `  - {name: c, nodes: 2, ram_gib: [4, 3], lan: {rtt: 1ms, mbit: 100}}
+links:
+  - {name: ac, between: [a, c], kind: tunnel, rtt: 10ms, mbit: 30}`, 1)
+	withControl(t, mesh, idle(), func(b bench, trigger bool) (bool, string) {
+		b.runs("a-1", "HSET ward beds 1")
+		b.noteBulk()
+		b.Run(time.Second)
+		b.Do("{do: split, sides: [[a, b], [c]]}")
+		b.Run(6 * time.Second)
+		for _, op := range b.bulk("backlog", 100<<10) {
+			b.save("c-0", op)
+		}
+		b.runs("c-0", "HSET ward cots 1")
+		b.Run(5 * time.Second)
+		written := b.Machine("c-0").Node.Held()
+		b.Do("{do: heal}")
+		b.RunUntil(time.Minute, func() bool { return b.Machine("a-0").Node.Held().Covers(written) })
+		if !trigger {
+			b.Run(time.Second)
+		}
+		first := replyOf(b.runAll("b-1", length)[0])
+		b.Do("{do: split, sides: [[a, c], [b]]}")
+		b.Run(6 * time.Second)
+		next := replyOf(b.runAll("b-1", length)[0])
+		return first == ":2\r\n" && next == ":1\r\n", fmt.Sprintf("HLEN gave %q, and then %q", first, next)
 	})
 }

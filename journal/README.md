@@ -318,6 +318,7 @@ By the name of the file.
 - [Expired hashes kept an empty store full](bugs/expired-hashes-kept-an-empty-store-full.md)
 - [An expired member became a conflict at its key's next `DEL` (partly open)](bugs/expired-member-became-a-rival.md)
 - [Expired members became conflicts with no split](bugs/expired-members-became-conflicts.md)
+- [A limiter's expired window is added to one that the other side began later (open)](bugs/expired-window-joins-a-later-one.md)
 - [An export held half an MSET](bugs/export-half-mset.md)
 - [A failed trim of the history kept the disks full](bugs/failed-history-trim-filled-the-disks.md)
 - [A start that failed changed the password](bugs/failed-start-changed-the-password.md)
@@ -379,6 +380,7 @@ By the name of the file.
 - [A group that read many streams never got an entry](bugs/group-of-many-streams-never-delivered.md)
 - [A test of half-closing HTTPS clients failed now and then](bugs/half-close-test-flaked.md)
 - [A split while keys were freed lost a count](bugs/half-freed-counter-lost-a-count.md)
+- [A site that was linked but never joined held up expiry and corrections](bugs/half-met-site-held-up-expiry.md)
 - [After a doubt, half a hash outlived the other side's later `DEL`](bugs/hash-outlived-del-after-a-doubt.md)
 - [A hash that was renewed in two splits lost its fields](bugs/hash-renewed-in-two-splits-lost-its-fields.md)
 - [A connection's first request was held up, and replaced its app's next write](bugs/held-first-request.md)

@@ -23,6 +23,6 @@
 | Also wait for the records that a merge has named | The string was still wrong in 3 of some 60 heals on busy cores. |
 | Also wait while the view shows another island | Its count was still lost in 3 of 192 heals. In a trace, the first batch had come ahead of the view. |
 
-**Left.** If a split cuts the merge between a deadline and its end, the sum ends at that deadline, as if the islands had met before it. That is lost data: a new count of 20 with no deadline is then in no history, where a whole merge keeps it. `TestOpenANewCountEndsWithAnOldOneIfASplitCutsTheirMerge` shows it. No fix was tried.
+**Left.** If a split cuts the merge between a deadline and its end, the sum ends at that deadline, as if the islands had met before it. A new count of 20 with no deadline was then in no history, where a whole merge keeps it. Such an end now leaves the sum as a conflict (`endsLastingCount`), so nothing is lost, though the value is still wrong. `TestANewCountThatEndsWithAnOldOneAfterACutMergeIsAConflict` shows both, and found no conflict before. Only the end of a counter that several islands have written pays for that look.
 
 **An ID that counted zero** had the same cause, by its cure. A model-run tester saw it when three islands ran one ID, and the hash expired in one of them. `types/id-in-three-islands-counts-zero` gave 0 for 4 of 18 such fields at feature level 2 before this fix, and holds with it at both levels.

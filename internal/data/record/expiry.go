@@ -149,7 +149,7 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
 	winner := s.winner()
 	own := winner.life.longest()
 	leaptOver := own.setting != c.Setting && own.deadline < c.Sure
-	early := leaptOver || s.countedPast(winner, c.stampOf(own.deadline)) || s.Forked() && s.endedEarly(own.deadline)
+	early := leaptOver || s.countedPast(winner, c.stampOf(own.deadline)) || s.Forked() && (s.endedEarly(own.deadline) || s.endsLastingCount(winner))
 	if hidden = s.Losing(); early {
 		hidden = append(hidden, winner.losing(&base{dot: dot, stamp: c.stampOf(c.Now)}, lapsed))
 	}
@@ -186,6 +186,13 @@ func (s State) countedPast(winner *Sibling, stamp int64) bool {
 	return s.Forked() && slices.ContainsFunc(s.without(s.Losing()).siblings, func(a Sibling) bool {
 		return a.Stamp > stamp && a.exists() && a.deadline() != winner.deadline()
 	})
+}
+
+// endsLastingCount reports whether a count that began after an expiry, with no deadline, ends by that of an earlier one which was added to it.
+func (s State) endsLastingCount(winner *Sibling) bool {
+	own := slices.DeleteFunc(slices.Clone(s.siblings), func(a Sibling) bool { return a.base.compare(&winner.base) != 0 })
+	return winner.base.kind == TypeString && winner.base.spent != nil && len(own) > 0 &&
+		!slices.ContainsFunc(own, func(a Sibling) bool { return !a.exists() || a.deadline() != 0 })
 }
 
 // EndOps asks a host to end as many of some keys as fit in a request, if their deadlines have come by its clock.

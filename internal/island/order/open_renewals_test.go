@@ -44,25 +44,6 @@ func TestOpenAnIDCountsTwiceAfterAnExpiredCountUnderALaterFloor(t *testing.T) {
 	}
 }
 
-// Site a's new count has no deadline. See journal/bugs/correction-rested-on-a-passing-state.md.
-func TestOpenANewCountEndsWithAnOldOneIfASplitCutsTheirMerge(t *testing.T) {
-	for cut, want := range map[bool]string{false: "20", true: ""} {
-		a, b, _ := threeIslands(t)
-		a.do(countKey(1))
-		b.meet(a)
-		a.do(expireSoon)
-		a.do(countKey(20))
-		if b.do(countKey(1000), expireSoon); cut {
-			a.meet(b)
-		}
-		b.do(endKey)
-		a.do(endKey)
-		if a.meet(b); a.text(mergedKey) != want || a.losers(0) != "" {
-			t.Errorf("cut %v: the count is %q beside %q, not %q: if it is 20, %s", cut, a.text(mergedKey), a.losers(0), want, ifMended)
-		}
-	}
-}
-
 // See journal/bugs/del-after-a-cut-merge-erases-unseen-entries.md.
 func TestOpenADeletedMemberFromACutMergeComesBackWithARenewal(t *testing.T) {
 	for last, want := range map[string]writeSet{"b reads": 0, "b EXPIRE 999": 1} {

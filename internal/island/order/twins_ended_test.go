@@ -218,3 +218,22 @@ func TestANewCountDoesNotEndWithAnOldOneThatAMeetingShowsInPassing(t *testing.T)
 		}
 	}
 }
+
+// Site a's new count has no deadline. A merge that brings b's deadline without its end gives that to the sum.
+func TestANewCountThatEndsWithAnOldOneAfterACutMergeIsAConflict(t *testing.T) {
+	for cut, want := range map[bool][2]string{false: {"20", ""}, true: {"", "1021"}} {
+		a, b, _ := threeIslands(t)
+		a.do(countKey(1))
+		b.meet(a)
+		a.do(expireSoon)
+		a.do(countKey(20))
+		if b.do(countKey(1000), expireSoon); cut {
+			a.meet(b)
+		}
+		b.do(endKey)
+		a.do(endKey)
+		if a.meet(b); a.text(mergedKey) != want[0] || a.losers(0) != want[1] {
+			t.Errorf("cut %v: the count is %q beside %q, want %q", cut, a.text(mergedKey), a.losers(0), want)
+		}
+	}
+}

@@ -267,6 +267,7 @@ By the name of the file.
 - [A closed connection's delayed command erased its app's next write](bugs/closed-command-erased-the-next-write.md)
 - [A closed connection's command was half applied](bugs/closed-command-was-cut-in-half.md)
 - [A closed connection's `XREADGROUP` ended its node](bugs/closed-group-read-ended-the-node.md)
+- [A closed client's script is dropped for a key that it only reads (open)](bugs/closed-script-is-dropped-for-a-key-it-reads.md)
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
 - [A closed connection's write undid its app's later script, move or removal](bugs/closed-write-undid-a-later-script.md)
 - [A conflict kept both runs of an ID](bugs/conflict-kept-a-doubled-increment.md)
@@ -570,6 +571,7 @@ By the name of the file.
 - [A RENAME in a merge listed a false conflict](bugs/rename-in-a-merge-listed-a-false-conflict.md)
 - [A field that an app renamed over its own became a conflict](bugs/renamed-field-was-its-own-rival.md)
 - [A renewal after an uncertain script undid another app's `DEL`](bugs/renewal-after-a-script-undid-a-delete.md)
+- [A renewal adds a field's old conflict to its count (open)](bugs/renewal-wakes-a-fields-old-conflict.md)
 - [A renewed counter lacked the increments that had expired on the other side](bugs/renewed-counter-lacked-expired-increments.md)
 - [A renewed counter lost to the count that followed its expiry](bugs/renewed-counter-lost-to-a-new-count.md)
 - [A renewed field's count lost to the one that followed its expiry](bugs/renewed-fields-count-was-replaced.md)

@@ -599,6 +599,7 @@ By the name of the file.
 - [A restart turned a debt into a merge's backlog](bugs/restart-cleared-a-debt.md)
 - [A restart in a split forgot a gap](bugs/restart-forgot-a-gap.md)
 - [A restart forgot an increment whose reply was not delivered](bugs/restart-forgot-undelivered-reply.md)
+- [A keeper's restart changed the versions of keys that nobody wrote](bugs/restart-lifted-versions.md)
 - [A keeper that had missed a write gave its next OK with no wait for another site](bugs/restarted-keeper-waited-for-no-site.md)
 - [Keepers that restart behind, and then a break: looked at, not changed](bugs/restarted-keepers-then-a-break.md)
 - [A restart of a site's new nodes made its old keepers drop every copy](bugs/restarting-successors-dropped-copies.md)

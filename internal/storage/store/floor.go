@@ -65,7 +65,7 @@ func (f *floors) outlived(key []byte, s, held record.State) (rest record.State, 
 
 // lift keeps a key's version from falling as s is joined to held. It cannot wait for a host's record.
 func (f *floors) lift(key []byte, s, held record.State) {
-	if held.Written() {
+	if held.Written() || held.Covers(s) {
 		return
 	}
 	if by := f.get().Lift(s, held); by != nil && !record.IsRow(key) {

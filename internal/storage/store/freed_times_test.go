@@ -74,3 +74,24 @@ func TestAWriteThatLostToAFreedDeleteIsPassedOn(t *testing.T) {
 		}
 	}
 }
+
+// A restart replays records that its checkpoint has already.
+func TestAWriteThatComesAgainAfterItsKeyWasFreedLiftsNoVersion(t *testing.T) {
+	old, _, _ := record.State{}.Apply(record.Op{Key: []byte("k"), Value: []byte("v")}, record.Write{Dot: frontier.Dot{Origin: 2, Seq: 1}, Stamp: 1000})
+	for _, again := range []bool{false, true} {
+		n := newTwin(1)
+		floor := &record.Floor{}
+		for round := range int64(9) {
+			next := floor.Next(n.held, 3000+round)
+			next.Strict = true
+			n.raise(next)
+			floor = floor.Join(next)
+		}
+		if again {
+			n.freeing.Join([]record.Entry{{Key: []byte("k"), State: old.Freed(frontier.Dot{Origin: 2, Seq: 2})}})
+		}
+		if n.freeing.Join([]record.Entry{{Key: []byte("k"), State: old}}); (n.freeing.UnloggedFloor() == nil) != again {
+			t.Errorf("the store has had it: %v, and adds %v to the floor", again, n.freeing.UnloggedFloor())
+		}
+	}
+}

@@ -674,6 +674,7 @@ By the name of the file.
 - [Two stale reads in storms with carried files](bugs/stale-reads-in-carrying-storms.md)
 - [A node took its own stall for a failing path](bugs/stall-made-a-parting.md)
 - [A standby of both sides discarded a saved write](bugs/standby-of-both-sides-discarded-a-saved-write.md)
+- [A starved audit saw old reads and lost messages (open)](bugs/starved-audit-saw-old-reads-and-lost-messages.md)
 - [Starved caches hung the disk that all nodes share](bugs/starved-caches-hung-the-disk.md)
 - [A starved host kept a lost standby for 5 s](bugs/starved-host-kept-a-lost-standby.md)
 - [A starved host kept its office](bugs/starved-host.md)

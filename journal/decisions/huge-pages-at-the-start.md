@@ -73,3 +73,5 @@ All of `tidewater`, in the order of the runs. *Now* has the six pages and the ch
 
 **The promise of 5 s is not won back.** Of the three runs with little stolen, one kept it, and two had 2 and 8 writes over it. The one such run of the older build had 4. Against that run, keepers and caches still take about 2% more time.
 One build's waits differ by more than the builds do. So the pages' gain in processor time is shown, but their effect on the waits is not. The drill still has no margin.
+
+In turn with 0.4.0, a later build kept every promise in 0 of 3 runs, and 0.4.0 in 2. Its longest waits were 5.31, 5.13 and 5.21 s, against 8.46, 4.26 and 3.83 s. It took 3 to 4% more processor time, and its first split waited 4.55, 3.62 and 4.51 s, against 3.5 s. So the pages did not end the regression, and the rest of its cause is not known.

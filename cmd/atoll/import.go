@@ -15,7 +15,6 @@ import (
 	"atoll/cmd/atoll/bulk"
 	"atoll/cmd/atoll/console"
 	"atoll/internal/api/sheet"
-	"atoll/internal/data/level"
 	"atoll/internal/data/phrase"
 )
 
@@ -49,9 +48,8 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 		}
 		var finishUsers func() error
 		if wanted, _ := cmd.Flags().GetBool("users"); wanted {
-			mesh, err := fetchStatus(ctx, c) // which the user may have no right to
-			upgrading := err == nil && mesh.Level.Mesh < int(level.OwnPasswords.Level)
-			if finishUsers, err = spool.LoadUsers(ctx, c, upgrading, func(text string) { console.Note(cmd.ErrOrStderr(), text) }); err != nil {
+			var err error
+			if finishUsers, err = spool.LoadUsers(ctx, c, func(text string) { console.Note(cmd.ErrOrStderr(), text) }); err != nil {
 				return advise(err, "No key was written.")
 			}
 		}

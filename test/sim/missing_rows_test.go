@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"atoll/internal/api/server"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
@@ -240,21 +239,6 @@ func TestEveryCommandOnASmallCollectionRunsInAMergeAsAfterIt(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Until the last node is upgraded, a host fetches no rows. So it takes an emptied collection for one that exists, until the merge ends.
-func TestACommandThatCannotHaveItsRowsIsRefusedOrRunsAsAfterTheMerge(t *testing.T) {
-	o := withCacheAtA()
-	o.Release = level.Release{OldestWire: 6, NewestWire: 6, Needs: 1, Reads: 1}
-	onSeeds(t, slowMergePair, o, func(b bench) {
-		b.Run(5 * time.Second)
-		refused := b.sameInAMerge("b-1", sampleSets[1:])
-		for _, named := range []string{"HSET K far 7", "HDEL K a b near", "SADD K far", "ZINCRBY K 1 far", "ZREM K far", "XADD K * n 5", "XACK K g ID"} {
-			if slices.Contains(refused, named) {
-				b.t.Errorf("%s was refused", named)
-			}
-		}
-	})
 }
 
 func TestWritesToNamedMembersOfALargeCollectionGoOnInAMerge(t *testing.T) {

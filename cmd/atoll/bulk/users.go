@@ -56,8 +56,7 @@ func (s *Spool) Users() int64 { return int64(len(s.users)) }
 
 // LoadUsers gives each of them the backup's rules. It comes before the keys, so that those are never open to users whom the
 // backup shuts out. The client's own user may lose the right to write them, so it is only checked, and left for finish.
-// upgrading says that the mesh lacks level.OwnPasswords.
-func (s *Spool) LoadUsers(ctx context.Context, c *client.Client, upgrading bool, note func(string)) (finish func() error, err error) {
+func (s *Spool) LoadUsers(ctx context.Context, c *client.Client, note func(string)) (finish func() error, err error) {
 	reply, err := c.Do(ctx, "ACL", "WHOAMI")
 	if err != nil {
 		return nil, err
@@ -76,10 +75,6 @@ func (s *Spool) LoadUsers(ctx context.Context, c *client.Client, upgrading bool,
 	}
 	if rules := wanted[users.Default]; len(rules) > 1 && isHash(rules[1]) {
 		wanted[users.Default] = unpinned(rules, present[users.Default], onNode[users.Default], note)
-	}
-	if rules := wanted[users.Default]; upgrading && !slices.Equal(rules, present[users.Default]) && slices.Contains(rules, "nopass") &&
-		slices.ContainsFunc(rules, func(rule string) bool { return isHash(rule) || strings.HasPrefix(rule, "!") }) {
-		return nil, errors.New("the passwords of default include each node's own, and can be restored only once every node is upgraded")
 	}
 	others, err := planUsers(present, wanted, self)
 	if err != nil {

@@ -81,7 +81,6 @@ func TestAWriteGoesBeneathADeadlineThatGotAhead(t *testing.T) {
 func TestTheHostLearnsWhenADelayedWriteOfADepartedClientWasSent(t *testing.T) {
 	for _, gone := range []bool{false, true} {
 		f := start(t, Config{})
-		f.upgraded.Store(true)
 		f.stall()
 		c := f.dial()
 		before := f.MeshTime(f.Now())

@@ -38,7 +38,6 @@ func (f *fake) leaves(t *testing.T, commands ...string) (serve func()) {
 // The rival has got ahead of it, or else has come during the silence before it.
 func handedOver(t *testing.T, command, rival string, fate order.Fate, gotAhead bool) []record.Op {
 	f := start(t, Config{})
-	f.upgraded.Store(true)
 	return f.handedOver(t, command, rival, fate, gotAhead)
 }
 
@@ -147,19 +146,13 @@ func TestARestedClientsCommandIsNotCutToFitBeforeAnEarlierWrite(t *testing.T) {
 func TestARestedClientsCommandComesLastOnlyIfItsRivalIsKept(t *testing.T) {
 	for _, c := range []struct {
 		command, rival string
-		upgraded       bool
 		want           int
 	}{
-		{"ATOLL.EXEC 3 SET a 1 3 EXPIRE b 1", "SET b later", true, 0},
-		{"MSET a 1 b 2", "DEL b", true, 0},
-		{"ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5", "DEL a", true, 0},
-		{"MSET a 1 b 2", "SET b later", false, 0},
-		{"MSETNX a 1 b 2", "SET b later", false, 0},
-		{"ATOLL.EXEC 3 RENAME a b 3 SET c 1", "SET b later", false, 0},
-		{"SET n 100", "INCRBY n 7", false, 2},
+		{"ATOLL.EXEC 3 SET a 1 3 EXPIRE b 1", "SET b later", 0},
+		{"MSET a 1 b 2", "DEL b", 0},
+		{"ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5", "DEL a", 0},
 	} {
 		f := start(t, Config{})
-		f.upgraded.Store(c.upgraded)
 		if ops := f.handedOver(t, c.command, c.rival, order.Saved, false); len(ops) != c.want {
 			t.Errorf("%+v: %d ops", c, len(ops))
 		}
@@ -171,7 +164,7 @@ func TestADelayedTransactionErasesNoRival(t *testing.T) {
 	const transfer = "ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5"
 	for _, c := range []struct {
 		commands, rival string
-		want, wantLast  string // the second is for feature level 2, if it then replaces the value
+		want, wantLast  string // the second is for one that comes last, and replaces the value
 	}{
 		{transfer, "SET a 100", "100", ""},
 		{transfer, "INCRBY a 100", "95", ""},
@@ -180,20 +173,17 @@ func TestADelayedTransactionErasesNoRival(t *testing.T) {
 		{"ATOLL.EXEC 3 SET a 1 3 SET b 1", "SET a 10", "10", "1"},
 		{"ATOLL.EXEC 3 SET a 5 3 SET b 1", "INCR a", "6", "5"},
 	} {
-		for _, upgraded := range []bool{false, true} {
-			f := start(t, Config{})
-			f.upgraded.Store(upgraded)
-			app, want := f.dial(), c.want
-			app.script(c.rival, "...")
-			f.leaves(t, strings.Split(c.commands, "; ")...)()
-			if upgraded && c.wantLast != "" {
-				if ops := handedOver(t, c.commands, c.rival, order.Saved, false); len(ops) == 0 || ops[0].Spared.Since == 0 || !ops[0].Spared.OwnNodes {
-					t.Errorf("%s does not keep what %s wrote", c.commands, c.rival)
-				}
-				want = c.wantLast
+		f := start(t, Config{})
+		app, want := f.dial(), c.want
+		app.script(c.rival, "...")
+		f.leaves(t, strings.Split(c.commands, "; ")...)()
+		if c.wantLast != "" {
+			if ops := handedOver(t, c.commands, c.rival, order.Saved, false); len(ops) == 0 || ops[0].Spared.Since == 0 || !ops[0].Spared.OwnNodes {
+				t.Errorf("%s does not keep what %s wrote", c.commands, c.rival)
 			}
-			app.script("MGET a", "["+want+"]")
+			want = c.wantLast
 		}
+		app.script("MGET a", "["+want+"]")
 	}
 }
 

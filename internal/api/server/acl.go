@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/users"
 )
@@ -85,10 +84,6 @@ func (c *conn) deleteUsers(names []string) {
 // editUsers replies only if it fails.
 func (c *conn) editUsers(subcommand string, edits []users.Edit) (changed int, ok bool) {
 	s := c.server
-	if refusal := s.backend.Level().Refusal(level.Users); refusal != "" {
-		c.out.Error(refusal)
-		return 0, false
-	}
 	if s.backend.Status().Members < 2 {
 		c.out.Error("TRYAGAIN this node is alone")
 		return 0, false

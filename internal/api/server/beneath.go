@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"atoll/internal/api/guard"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 )
@@ -58,7 +57,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 	rivals, since := &c.server.rivals, f.sent.quietSince
 	moved := make([]int, 0, len(ops)+1) // where in kept each op's part starts
 	var reordered, unsure, cut bool     // cut says that an op is left out for a rival that may not hide it
-	erases := c.server.backend.Level().Mesh < level.Sparing.Level
+	erases := false
 	sentAfter := since                                                       // a rival from before this may have been answered before the command was sent
 	onMembers := ops[0].Kind == record.Open && int(ops[0].Delta) == len(ops) // of one collection, which merge one by one in any case
 	if f.sent.silence() >= briefBurst && !onMembers {

@@ -27,7 +27,6 @@ func TestABlockedConsumerWaitsOutAMerge(t *testing.T) {
 	const next = "XREADGROUP GROUP g ann BLOCK 700 STREAMS log >"
 	for _, reason := range []string{order.Unmerged, order.OnItsWay} {
 		f := start(t, Config{Timeout: 200 * time.Millisecond})
-		f.upgraded.Store(true)
 		f.mu.Lock()
 		f.expiry.Reason, f.stalled, f.early = reason, true, 100*time.Millisecond
 		f.mu.Unlock()

@@ -44,7 +44,6 @@ func TestANodeInDoubtOfItsUsersServesNoCommand(t *testing.T) {
 	for cause, doubt := range doubts {
 		t.Run(cause, func(t *testing.T) {
 			f, b := startWithBroker(t)
-			f.upgraded.Store(true)
 			f.stale.Store(cause == "emptied")
 			lines, clients := everyCommand(), map[string]*client{}
 			maps.DeleteFunc(lines, func(name, _ string) bool {
@@ -118,7 +117,6 @@ func TestACommandThatWaitedForNewsOfItsUserGoesByThatNews(t *testing.T) {
 
 func TestAUserThatIsOnItsWayIsNotCalledMissing(t *testing.T) {
 	f, _ := startWithBroker(t)
-	f.upgraded.Store(true)
 	bucket := users.Buckets(1)
 	for !bucket.Has("newcomer") {
 		bucket <<= 1

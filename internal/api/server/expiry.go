@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/storage/store"
 )
@@ -145,32 +144,6 @@ func expireOps(name string, form timeForm) func([]record.Op, [][]byte) ([]record
 
 func persistOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	return append(ops, record.Op{Kind: record.Expire, Key: args[1]}), ""
-}
-
-// checkLevel refuses ops that some node might not be able to read. It only drops what they can do without.
-func (c *conn) checkLevel(ops []record.Op) (refusal string) {
-	for i := range ops {
-		if ops[i].Kind == record.Adopt && c.server.backend.Level().Mesh < level.NodeNames.Level {
-			ops[i].DropNode()
-		}
-	}
-	if len(ops) > record.MaxOps {
-		return c.server.backend.Level().Refusal(level.WideOps)
-	}
-	for i := range ops {
-		if ops[i].Kind == record.Expire || ops[i].Timing != record.NoDeadline {
-			return c.server.backend.Level().Refusal(level.Expiry)
-		} else if ops[i].Kind.MovesStock() {
-			return c.server.backend.Level().Refusal(level.Stock)
-		} else if ops[len(ops)-1].Kind == record.Script {
-			return c.server.backend.Level().Refusal(level.Scripts)
-		} else if ops[len(ops)-1].Row || ops[len(ops)-1].Kind > record.Open {
-			return c.server.backend.Level().Refusal(level.Collections)
-		} else if ops[i].Kind >= record.Append {
-			return c.server.backend.Level().Refusal(level.Groups)
-		}
-	}
-	return ""
 }
 
 // deadlineNow is the present, as a deadline has it.

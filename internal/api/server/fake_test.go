@@ -15,7 +15,6 @@ import (
 
 	"atoll/internal/api/resp"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/status"
 	"atoll/internal/island/fresh"
@@ -35,7 +34,6 @@ type fake struct {
 	cache, stuck    atomic.Bool      // stuck loses all that it is handed
 	reads           chan *cache.Read // for the test to answer
 	tears           atomic.Uint64    // odd while the store has a gap
-	upgraded        atomic.Bool
 	expecting       atomic.Bool
 	merging         atomic.Bool
 	seeking, unmet  atomic.Bool
@@ -127,11 +125,6 @@ var ample = order.Allowance{Bytes: 4 << 20}
 func (f *fake) Corrected() int64 { return 0 }
 
 func (f *fake) TimeOf(stamp int64) int64 { return stamp }
-
-// Level is that of a mesh in the middle of an upgrade, until upgraded is set.
-func (f *fake) Level() *level.State {
-	return &level.State{Mesh: level.Level(bit(f.upgraded.Load())) * level.This.Reads, Older: []string{"n7"}}
-}
 
 func (f *fake) Gate() *fresh.Gate { return nil }
 

@@ -47,7 +47,7 @@ func (l *loneUsers) EditUsers(_ context.Context, edits []users.Edit) (int, error
 func (l *loneUsers) edit(edits ...users.Edit) (int, error) {
 	l.loop.Lock()
 	defer l.loop.Unlock()
-	return l.Edit(0, 1, true, edits, func(bool) {})
+	return l.Edit(0, 1, edits, func(bool) {})
 }
 
 // await has news of all users be on its way, or of none.
@@ -88,7 +88,6 @@ func (f *fake) dialAna() *client {
 
 func startWithAna(t *testing.T) (*fake, *loneUsers, *client) {
 	f := startWithUsers(t, Config{})
-	f.upgraded.Store(true)
 	ana := f.dialAna()
 	ana.script("MSET a 1 b 1", "+OK")
 	return f, f.users(), ana

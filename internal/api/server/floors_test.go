@@ -79,7 +79,6 @@ func TestOnlyANodeCanPutAFloorFarAhead(t *testing.T) {
 	const ahead = 24 * time.Hour
 	cfg := Config{TokenNames: onlyName(secret.Mesh{1})}
 	f, fast := start(t, cfg), start(t, cfg)
-	f.upgraded.Store(true)
 	fast.lead.Store(ahead.Milliseconds())
 	ifLost := func(f *fake) session.Token {
 		c := f.dial()
@@ -105,8 +104,6 @@ func TestOnlyANodeCanPutAFloorFarAhead(t *testing.T) {
 func TestAnOldGoClientsDoubtFromAClockThatIsAheadIsTakenOn(t *testing.T) {
 	cfg := Config{TokenNames: onlyName(secret.Mesh{1})}
 	f, fast := start(t, cfg), start(t, cfg)
-	f.upgraded.Store(true)
-	fast.upgraded.Store(true)
 	fast.lead.Store(time.Hour.Milliseconds())
 	c := fast.dial()
 	c.send("ATOLL.SESSION IFLOST")

@@ -52,14 +52,8 @@ func TestARefusedMultiBeginsNothing(t *testing.T) {
 	start(t, Config{Password: "p"}).dial().script("MULTI", "-NOAUTH...", "WATCH a", "-NOAUTH...", "EXEC", "-NOAUTH...", "AUTH p", "+OK", "INCR a", ":1")
 }
 
-func TestNewOpsWaitForTheFeatureLevel(t *testing.T) {
-	const refusal = "-ERR a transaction, or a command that edits or copies a value, needs feature level 1..."
-	start(t, Config{}).dial().script("APPEND a x", refusal, "RENAME a b", refusal, "WATCH a", "+OK", "MULTI", "+OK", "EXEC", refusal)
-}
-
 func TestATransactionDoesNotRunIfItsWatchWasRefused(t *testing.T) {
 	f := start(t, Config{Timeout: briefTimeout})
-	f.upgraded.Store(true)
 	c := f.dial()
 	f.stale.Store(true)
 	c.script("WATCH a", "-STALE ...")

@@ -21,7 +21,6 @@ func TestOpenABlockedReaderFromTheEndIsRefusedInAMerge(t *testing.T) {
 // It has under 1,024 commands, one key, and far under 192 KiB.
 func TestOpenATransactionOfManyMembersIsRefusedWithinTheLimits(t *testing.T) {
 	f := start(t, Config{})
-	f.upgraded.Store(true)
 	c := f.dial()
 	c.script("MULTI", "+OK")
 	const fields = 20
@@ -35,7 +34,6 @@ func TestOpenATransactionOfManyMembersIsRefusedWithinTheLimits(t *testing.T) {
 // It should get the first answer.
 func TestOpenARepeatUnderAnIDGetsAnErrorForItsPublish(t *testing.T) {
 	f, _ := startWithBroker(t)
-	f.upgraded.Store(true)
 	c := f.dial()
 	repeated := order.Outcome{Results: []record.Result{{Number: int64(record.Repeated)}, {Number: 1}}}
 	f.requestsOf(c, 2, "ATOLL.ONCE x ATOLL.EXEC 2 INCR n 3 PUBLISH alerts a")[0].Done(repeated)

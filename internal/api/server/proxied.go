@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -30,7 +29,7 @@ func (c *conn) awaitsProxy(f *flight) bool {
 // spared says which values a request that is starting must keep.
 func (c *conn) spared(f *flight) record.Spared {
 	since, own := c.heldSince(f)
-	if since == 0 || c.server.backend.Level().Mesh < level.Sparing.Level {
+	if since == 0 {
 		return record.Spared{}
 	}
 	if f.sent.opening {

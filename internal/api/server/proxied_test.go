@@ -7,19 +7,16 @@ import (
 
 func TestWhichWritesKeepWhatTheyReplace(t *testing.T) {
 	for name, c := range map[string]struct {
-		dialsLate, staysOpen, rivalCloses, oldMesh, counts bool
-		want                                               bool
+		dialsLate, staysOpen, rivalCloses, counts bool
+		want                                      bool
 	}{
 		"a held write and close":           {counts: true, want: true},
 		"the same, if the app has left":    {rivalCloses: true, want: true},
 		"a proxy that connects afterwards": {dialsLate: true, want: true},
 		"one script after another":         {dialsLate: true, rivalCloses: true},
 		"a pool's idle connection":         {staysOpen: true},
-		"before the mesh has the level":    {counts: true, oldMesh: true},
-		"a SET before it has the level":    {rivalCloses: true, oldMesh: true},
 	} {
 		f := start(t, Config{})
-		f.upgraded.Store(!c.oldMesh)
 		app, proxy := f.dial(), f.dial()
 		time.Sleep(briefBurst)
 		if c.counts { // after a SET it would be refused
@@ -50,12 +47,8 @@ func TestWhichWritesKeepWhatTheyReplace(t *testing.T) {
 
 // The proxy takes the reply, as a script does that has closed only its side. A refusal is true for both.
 func TestAWriteThatAProxyHeldBrieflyDoesNotReplaceItsAppsNext(t *testing.T) {
-	for _, c := range []struct {
-		next, want string
-		upgraded   bool
-	}{{"SET k new", "new", true}, {"DEL k", "nil", true}, {"SET k new", "new", false}, {"DEL k", "nil", false}} {
+	for _, c := range []struct{ next, want string }{{"SET k new", "new"}, {"DEL k", "nil"}} {
 		f := start(t, Config{})
-		f.upgraded.Store(c.upgraded)
 		app := f.dial()
 		ours, theirs := connectedSockets(t)
 		serve := f.accept(ours, 2*briefBurst)

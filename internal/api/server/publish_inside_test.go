@@ -10,7 +10,6 @@ import (
 
 func TestPipelinedTransactionsPublishInOneRoundTrip(t *testing.T) {
 	f, b := startWithBroker(t)
-	f.upgraded.Store(true)
 	c := f.dial()
 	var commands, wants []string
 	for i := range 3 {
@@ -28,7 +27,6 @@ func TestPipelinedTransactionsPublishInOneRoundTrip(t *testing.T) {
 
 func TestOnlyATransactionThatHasJustRunPublishes(t *testing.T) {
 	f, b := startWithBroker(t)
-	f.upgraded.Store(true)
 	c := f.dial()
 	const once = "ATOLL.ONCE x ATOLL.EXEC 2 INCR n 3 PUBLISH alerts a"
 	f.requestsOf(c, 2, once)[0].Done(order.Outcome{Results: []record.Result{{Number: int64(record.Ran)}, {Number: 1}}})
@@ -48,7 +46,6 @@ func TestOnlyATransactionThatHasJustRunPublishes(t *testing.T) {
 
 func TestATransactionInsideAnotherPublishes(t *testing.T) {
 	f, b := startWithBroker(t)
-	f.upgraded.Store(true)
 	c := f.dial()
 	c.send("MULTI", "ATOLL.EXEC 3 PUBLISH other a 2 INCR n", "ATOLL.EXEC 3 PUBLISH alerts b", "EXEC")
 	b.awaitCall(t)

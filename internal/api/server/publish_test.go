@@ -102,7 +102,6 @@ func TestAMessageThatTheBrokerHasIsNotRefusedAfterAPause(t *testing.T) {
 
 func TestATransactionThatReadsAsAGapOpensIsNotRefusedOnceItHasPublished(t *testing.T) {
 	f, b := startWithBroker(t)
-	f.upgraded.Store(true)
 	c := f.dial()
 	c.send("MULTI", "MGET a b", "PUBLISH alerts a", "EXEC")
 	b.awaitCall(t)

@@ -64,13 +64,6 @@ func TestNoCommandMakesARequestThatCannotBeDecoded(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUpgradedMeshGetsARequestOfOver1024Ops(t *testing.T) {
-	f := start(t, Config{})
-	f.upgraded.Store(false)
-	f.dial().script("ATOLL.ONCE id ATOLL.EXEC"+strings.Repeat(" 4 SMOVE a b m", 146)+" 2 INCR n 2 INCR n",
-		"-ERR a transaction of over 1,024 keys and members needs feature level 2...", "SET k v", "+OK")
-}
-
 func TestMembersDoNotCountAsATransactionsKeys(t *testing.T) {
 	for shape, want := range map[[2]int]string{{10, 1}: "", {12, 1}: errTransactionTooWide, {10, 120}: errTransactionTooWide} {
 		tx, refusal := new(transaction), ""

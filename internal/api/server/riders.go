@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -33,7 +32,7 @@ func (c *conn) ride() bool {
 	}
 	tx := new(transaction)
 	if tx.add(c, k.cmd, k.args, maxTransactionBytes) != "" || len(tx.ops) == 0 || k.cmd.name == execCommand.name ||
-		cmp.Or(checkKeys(tx.ops), c.checkLevel(tx.ops)) != "" {
+		checkKeys(tx.ops) != "" {
 		return false
 	}
 	q := &tx.commands[0]

@@ -14,7 +14,6 @@ import (
 // startFarAway lets reads ride after an eighth of the timeout. It wakes the connections, as the host's answers would.
 func startFarAway(t *testing.T, timeout time.Duration) *fake {
 	f := start(t, Config{Timeout: timeout})
-	f.upgraded.Store(true)
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(pulseEvery) {
 			f.server.each(func(c *conn) { c.sock.wake() })
@@ -26,7 +25,6 @@ func startFarAway(t *testing.T, timeout time.Duration) *fake {
 // Its app may yet close the connection, and save its next value on another node.
 func TestAWriteBehindAReadIsNotSentBeforeItsPipelineHasWaited(t *testing.T) {
 	f := start(t, Config{Timeout: time.Minute, WriteTrip: func() time.Duration { return 10 * time.Second }})
-	f.upgraded.Store(true)
 	f.stall()
 	f.dial().send("SET busy 1", "MGET busy k", "SET k old")
 	time.Sleep(200 * time.Millisecond)
@@ -105,7 +103,6 @@ func refusalsAfter(t *testing.T, isCache bool, fill func(*fake), write, read str
 	const rounds, timeout = 20, 4 * time.Second
 	t.Parallel()
 	f := start(t, Config{Timeout: timeout})
-	f.upgraded.Store(true)
 	f.cache.Store(isCache)
 	f.keep(time.Millisecond)
 	fill(f)

@@ -19,7 +19,6 @@ import (
 	"atoll/internal/api/meter"
 	"atoll/internal/api/watch"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/data/secret"
@@ -73,7 +72,6 @@ type Backend interface {
 	// Both can shrink. Seen covers an answer from when its Done is called.
 	Held() frontier.Frontier
 	Seen() frontier.Frontier
-	Level() *level.State
 	Status() status.Summary
 	HostReads() uint64
 	WriterName(record.Writer) string

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/data/session"
@@ -156,7 +155,7 @@ func (c *conn) token(args [][]byte) {
 			return
 		}
 		var explained bool
-		if more, explained = more.Checked(c.server.sealKeys(), taken.Seal, c.server.bestTime(c.now)); !explained && c.server.backend.Level().Mesh >= level.Doubts.Level {
+		if more, explained = more.Checked(c.server.sealKeys(), taken.Seal, c.server.bestTime(c.now)); !explained {
 			c.out.Error(errTokenAhead)
 			return
 		}

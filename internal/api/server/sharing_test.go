@@ -42,7 +42,6 @@ func ifItNames(key, reason string) func(*order.Request) string {
 
 func TestAWriteThatMeetsAStockFailsAlone(t *testing.T) {
 	f := start(t, Config{Timeout: time.Minute})
-	f.upgraded.Store(true)
 	c := f.dial()
 	requests := f.requestsOf(c, 5, "ATOLL.PUT beds 5", "SET a 1", "DEL old beds", "INCR b")
 	endAll(requests, ifItNames("beds", order.OnStock))
@@ -52,7 +51,6 @@ func TestAWriteThatMeetsAStockFailsAlone(t *testing.T) {
 // The writes of a request share an outcome, and a client takes SAVED for a SET's OK.
 func TestASetOfAStockSharesNoOutcome(t *testing.T) {
 	f := start(t, Config{Timeout: time.Minute})
-	f.upgraded.Store(true)
 	dot := frontier.Dot{Origin: 2, Seq: 1}
 	stock, _, _ := record.State{}.WithLedger(record.Ledger{{}}, &record.Op{}, record.Write{Dot: dot})
 	b := record.NewBuilder(dot)
@@ -72,7 +70,6 @@ func TestASetOfAStockSharesNoOutcome(t *testing.T) {
 func TestWritesToAKeyThatTheirPipelineMakesLargeShareNoLargeRequest(t *testing.T) {
 	for _, write := range []string{"SET k " + strings.Repeat("v", 30_000), "SETRANGE k 30000 v"} {
 		f := start(t, Config{Timeout: time.Minute})
-		f.upgraded.Store(true)
 		requests := f.requestsOf(f.dial(), 101, append([]string{write}, slices.Repeat([]string{"EXPIRE k 1000"}, 100)...)...)
 		endAll(requests, func(r *order.Request) string {
 			if len(r.Ops) > 10 {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"atoll/internal/data/collection"
-	"atoll/internal/data/level"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
@@ -100,8 +99,6 @@ func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refu
 		return errTransactionTooLarge
 	case len(tx.watched)+q.end > record.MaxWideOps || wide && keyBytes > maxRowKeyBytes:
 		return errTransactionTooWide
-	case wide && c != nil && c.server.backend.Level().Mesh < level.WideOps.Level:
-		return c.server.backend.Level().Refusal(level.WideOps)
 	case refusal == "":
 		tx.commands, tx.ops, tx.size, tx.keyBytes = append(tx.commands, q), append(tx.ops, ops...), size, keyBytes
 		tx.asks, tx.scripts = tx.asks || cmd.asks != nil || cmd.asksInside, tx.scripts.after(&q)

@@ -38,7 +38,6 @@ func TestADepartedClientsCommandUndoesNoLaterWriteWithoutATrace(t *testing.T) {
 // behindItsPipeline gives the ops of a departed client's command that has waited behind a read, while a rival was saved.
 func behindItsPipeline(t *testing.T, command, rival string) []record.Op {
 	f := start(t, Config{})
-	f.upgraded.Store(true)
 	f.stall()
 	leaver, app := f.dial(), f.dial()
 	leaver.send("SET a 1", "MGET a k", command)
@@ -95,7 +94,6 @@ func TestADepartedClientsCommandRunsIfItCanUndoNothing(t *testing.T) {
 func TestAnotherAppsRefusalLetsNoDepartedClientUndoADelete(t *testing.T) {
 	for _, command := range []string{"HSET k f old", "XADD k * f old", script} {
 		f := start(t, Config{})
-		f.upgraded.Store(true)
 		f.server.rivals.Unsaved(f.Now())
 		if ops := f.handedOver(t, command, "DEL k", order.Saved, true); len(ops) > 0 {
 			t.Errorf("%s: %d ops ran last", command, len(ops))

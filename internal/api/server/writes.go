@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -44,7 +43,7 @@ type flight struct {
 func (c *conn) start(k *call) bool {
 	ops, refusal := k.cmd.ops(c.oneOp[:0], k.args)
 	if refusal == "" {
-		refusal = cmp.Or(checkKeys(ops), c.checkLevel(ops))
+		refusal = checkKeys(ops)
 	}
 	deadline := k.arrived + c.server.hold
 	switch {

@@ -48,7 +48,7 @@ func groupWithStandIns(losers []Sibling) []Sibling {
 	return slices.CompactFunc(groups, func(a, b Sibling) bool { return a.sameVersion(&b) })
 }
 
-// AdoptOp returns the Op that puts c in a key's history, unless no history could have listed c. Its Node needs feature level 2.
+// AdoptOp returns the Op that puts c in a key's history, unless no history could have listed c.
 func AdoptOp(key []byte, c Conflict) (op Op, ok bool) {
 	details := wire.AppendBytes(wire.AppendBool(c.Writer.append(nil), c.Deleted), c.Version)
 	if c.Node != "" {
@@ -57,15 +57,6 @@ func AdoptOp(key []byte, c Conflict) (op Op, ok bool) {
 	op = Op{Kind: Adopt, Key: key, Value: c.Value, Delta: c.Stamp, Match: details}
 	_, ok = op.loser(frontier.Dot{})
 	return op, ok
-}
-
-// DropNode takes any Node out of an AdoptOp, for a mesh below feature level 2.
-func (op *Op) DropNode() {
-	if op.Kind == Adopt && op.Delta != fromStore {
-		r := wire.NewReader(op.Match)
-		readDetails(r)
-		op.Match = op.Match[:len(op.Match)-r.Len()]
-	}
 }
 
 func readDetails(r *wire.Reader) (_ Writer, deleted bool, version string) {

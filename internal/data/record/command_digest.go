@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 )
 
-// A guard and its note know a command by a digest of its ops. At feature level 2 a digest of its messages follows.
+// A guard and its note know a command by a digest of its ops. A digest of its messages follows.
 
 const opsDigestBytes, messagesDigestBytes = 8, 6
 
@@ -19,16 +19,7 @@ func (op *Op) AddMessages(messages []byte) {
 	op.Value = append(op.Value[:opsDigestBytes:opsDigestBytes], more...)
 }
 
-// DropMessages takes that back from the guards among some ops, for hosts that compare whole digests.
-func DropMessages(ops []Op) {
-	for i := range ops {
-		if op := &ops[i]; op.Kind == Guard && len(op.Value) > opsDigestBytes {
-			op.Value = op.Value[:opsDigestBytes]
-		}
-	}
-}
-
-// SameCommand compares two digests. One from before the level stands for any messages, so a retry across an upgrade is still a repeat.
+// SameCommand compares two digests. One that release 0.4.0 saved stands for any messages, so a retry across an upgrade is still a repeat.
 func SameCommand(a, b []byte) bool {
 	if min(len(a), len(b)) == opsDigestBytes {
 		return bytes.Equal(a[:opsDigestBytes], b[:opsDigestBytes])

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 )
 
 // A Conflict is a value that lost to a write which had not seen it.
@@ -57,9 +56,7 @@ func (s *Sibling) dismissed(dismissals []*Sibling) bool {
 }
 
 // losers has one group for each losing base, the greatest first.
-func (s State) losers(archived []Sibling) []Sibling { return s.losersAt(archived, level.This.Reads) }
-
-func (s State) losersAt(archived []Sibling, mesh level.Level) []Sibling {
+func (s State) losers(archived []Sibling) []Sibling {
 	dismissals := map[baseID][]*Sibling{}
 	for i := range archived {
 		if a := &archived[i]; a.dismisses() {
@@ -84,7 +81,7 @@ func (s State) losersAt(archived []Sibling, mesh level.Level) []Sibling {
 		}
 		// In the middle of a merge, history may arrive before the write that beat it. Once that has come, a DEL of its collection may hide it.
 		order := a.base.compare(&winner.base)
-		hiddenSince := mesh >= level.Listings.Level && s.hasSeen(a.loss.dot) && (order > 0 || winner.lacksCountsOf(&a))
+		hiddenSince := s.hasSeen(a.loss.dot) && (order > 0 || winner.lacksCountsOf(&a))
 		return a.dismisses() || order >= 0 && !hiddenSince && !winner.cameBackWithout(&a)
 	})
 	return slices.DeleteFunc(groupWithStandIns(all), func(g Sibling) bool { return g.dismissed(dismissals[g.base.id()]) })

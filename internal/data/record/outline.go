@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 )
 
 // Which conflicts a key has never depends on a value that is too long to be a number.
@@ -51,9 +50,9 @@ func (s State) Size() int {
 // Involves reports whether f has s, or the write that s lost to.
 func (s *Sibling) Involves(f frontier.Frontier) bool { return f.Has(s.Dot) || f.Has(s.loss.dot) }
 
-// LosersOf is Conflicts for some bases, all of whose entries archived must have, at a feature level. It copies no value.
-func (s State) LosersOf(archived []Sibling, mesh level.Level, wanted func(base frontier.Dot) bool) []Sibling {
-	return slices.DeleteFunc(s.losersAt(archived, mesh), func(g Sibling) bool { return !wanted(g.base.dot) })
+// LosersOf is Conflicts for some bases, all of whose entries archived must have. It copies no value.
+func (s State) LosersOf(archived []Sibling, wanted func(base frontier.Dot) bool) []Sibling {
+	return slices.DeleteFunc(s.losers(archived), func(g Sibling) bool { return !wanted(g.base.dot) })
 }
 
 // Conflict is a loser as an app sees it.

@@ -89,8 +89,6 @@ func (u *User) ShutOutSince(was *User, except *Author) bool {
 type stamp struct {
 	node uint32
 	time uint64
-	// ownPasswords says that every node understands ownPassword.
-	ownPasswords bool
 }
 
 // edited returns the users that edits change, as they are afterwards. The count leaves out those that were deleted before.
@@ -115,9 +113,6 @@ func (t *Table) edited(edits []Edit, by stamp) (changes *Table, count int, err e
 	if !t.hasRoomFor(changes) {
 		return nil, 0, ErrFull
 	}
-	if !by.ownPasswords && t.crowdsOlderNodes(changes) {
-		return nil, 0, errFullForNow
-	}
 	for _, e := range edits {
 		if e.author != nil && e.author.user.Name == e.name {
 			e.author.left.Store(new(changes.byName[e.name]))
@@ -134,7 +129,7 @@ func (e Edit) applyTo(h history, by stamp) (history, error) {
 			return nil, inWord(s.word, err)
 		}
 		// Under nopass each node asks for its own password, so that is the list to add to or remove from.
-		if e.name == Default && by.ownPasswords && namesPassword(rules) && soFar.allows(passwords, noPassword, nil) && !soFar.allows(passwords, ownPassword, nil) {
+		if e.name == Default && namesPassword(rules) && soFar.allows(passwords, noPassword, nil) && !soFar.allows(passwords, ownPassword, nil) {
 			rules = append([]rule{{passwords, ownPassword, true}}, rules...)
 		}
 		for _, r := range rules {

@@ -18,7 +18,7 @@ func (t *Table) set(name, line string) (count int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	changes, count, err := t.edited([]Edit{edit}, stamp{rand.Uint32(), 1 << 50, true})
+	changes, count, err := t.edited([]Edit{edit}, stamp{rand.Uint32(), 1 << 50})
 	if err == nil {
 		*t = *merged(t, changes)
 	}
@@ -109,37 +109,18 @@ func TestARuleThatOnlySeemsToLimitIsRefused(t *testing.T) {
 }
 
 func TestAResentDeleteIsNotConfirmedBeforeItIsSaved(t *testing.T) {
-	n := newNetwork(t, 1, "ab", "")
+	n := newNetwork(t, 1, "ab")
 	n.link(true, "ab")
 	n.edit("a", 0, 1)
 	n.run(time.Second)
 	edit, _ := Delete("guest0")
 	confirmed := 0
 	for _, want := range []int{1, 0} {
-		if count, err := n.nodes["a"].Edit(n.now, 1, true, []Edit{edit}, func(bool) { confirmed++ }); count != want || err != nil || confirmed > 0 {
+		if count, err := n.nodes["a"].Edit(n.now, 1, []Edit{edit}, func(bool) { confirmed++ }); count != want || err != nil || confirmed > 0 {
 			t.Fatal(count, err, confirmed)
 		}
 	}
 	if n.run(time.Second); confirmed != 2 {
 		t.Errorf("%d are confirmed", confirmed)
-	}
-}
-
-func TestATableStaysWithinWhatOlderNodesCanEdit(t *testing.T) {
-	table := new(Table)
-	set := func(name, line string) error {
-		edit, _ := Set(name, strings.Fields(line), known)
-		changes, _, err := table.edited([]Edit{edit}, stamp{1, 1 << 50, false})
-		if err == nil {
-			table = merged(table, changes)
-		}
-		return err
-	}
-	count := 0
-	for set(fmt.Sprint("display", count), "reset on >a ~beds:* &* +@read +@pubsub +@connection") == nil {
-		count++
-	}
-	if err := errors.Join(set("display0", "-@pubsub"), set("display1", "resetpass >b")); err != nil || count < 200 || len(table.Append(nil)) > MaxTableBytes {
-		t.Errorf("%d users take %d bytes, and a change gives %v", count, len(table.Append(nil)), err)
 	}
 }

@@ -130,7 +130,7 @@ func (s *Spreader) compare(peer string, theirs []mark) {
 func (s *Spreader) tell(peers []string, passage uint64, some *Table, marks []mark) {
 	whole := some.Append(header(passage))
 	for _, peer := range peers {
-		if len(whole) > inlineBytes && s.Peer(peer).Fetches {
+		if len(whole) > inlineBytes {
 			s.Send(peer, s.withOutline(note(noteOffer, passage, marks), marks))
 		} else {
 			s.Send(peer, whole)
@@ -156,7 +156,7 @@ func (s *Spreader) noteAll(except string, kind byte, number uint64, marks []mark
 			}
 		}
 		switch p := s.Peer(peer); {
-		case len(news) == 0 || peer == except || !p.Compares || slices.Contains(s.silent, peer): // compare will tell that one
+		case len(news) == 0 || peer == except || slices.Contains(s.silent, peer): // compare will tell that one
 		case kind == noteFetching && !p.Near:
 			s.Send(peer, note(noteWarning, number, news))
 		default:

@@ -15,7 +15,7 @@ func edited(t *testing.T, table *Table, node uint32, time uint64, rules string) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	changes, _, err := table.edited([]Edit{edit}, stamp{node, time * MaxRules, true})
+	changes, _, err := table.edited([]Edit{edit}, stamp{node, time * MaxRules})
 	if err != nil {
 		t.Fatal(err)
 	}

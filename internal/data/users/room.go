@@ -1,7 +1,6 @@
 package users
 
 import (
-	"errors"
 	"fmt"
 )
 
@@ -34,22 +33,6 @@ func (t *Table) hasRoomFor(changes *Table) bool {
 		total += h.size(name)
 	}
 	return total <= MaxTableBytes
-}
-
-// olderTableBytes leaves room for revocations on a node of release 0.4, which refuses them once the encoded table has MaxTableBytes.
-const olderTableBytes = MaxTableBytes - 4<<10
-
-var errFullForNow = errors.New("too many users or rules for the nodes of an earlier release; upgrade them first")
-
-// crowdsOlderNodes is false for changes that add no user, password or pattern.
-func (t *Table) crowdsOlderNodes(changes *Table) bool {
-	for name, h := range changes.byName {
-		if h.size(name) > t.byName[name].size(name) && name != Default { // which a rescue must be able to change
-			after, _ := t.join(changes)
-			return len(after.Append(nil)) > olderTableBytes
-		}
-	}
-	return false
 }
 
 // isNamed reports whether an item is one of which a user can have any number.

@@ -35,10 +35,8 @@ type Spreader struct {
 
 // A Peer is what a Spreader needs to know of a neighbour.
 type Peer struct {
-	Compares bool // it knows marks
-	Fetches  bool // so do all the nodes that it would have to warn
-	Open     bool // the link is part of the view
-	Near     bool // it is a member in this site
+	Open bool // the link is part of the view
+	Near bool // it is a member in this site
 }
 
 // A passage is one change on its way through this node.
@@ -69,12 +67,9 @@ func (s *Spreader) LinkUp(peer string) {
 	if !slices.Contains(s.peers, peer) {
 		s.peers = append(s.peers, peer)
 	}
-	if s.Peer(peer).Compares {
-		if s.silent = append(without(s.silent, peer), peer); !s.Table().Empty() {
-			s.Send(peer, note(noteSummary, 0, s.digest.marks()))
-		}
-	} else if t := s.Table(); !t.Empty() {
-		s.Send(peer, t.Append(header(0)))
+	s.silent = append(without(s.silent, peer), peer)
+	if !s.Table().Empty() {
+		s.Send(peer, note(noteSummary, 0, s.digest.marks()))
 	}
 }
 
@@ -95,9 +90,8 @@ func (s *Spreader) LinkDown(peer string) {
 }
 
 // Edit changes users at a time on the mesh clock, and counts those changed. done says whether another node has saved that too.
-// ownPasswords says that the mesh has level.OwnPasswords.
-func (s *Spreader) Edit(now time.Duration, meshTime int64, ownPasswords bool, edits []Edit, done func(saved bool)) (int, error) {
-	changes, count, err := s.Table().edited(edits, stamp{uint32(s.Boot), uint64(meshTime) * MaxRules, ownPasswords})
+func (s *Spreader) Edit(now time.Duration, meshTime int64, edits []Edit, done func(saved bool)) (int, error) {
+	changes, count, err := s.Table().edited(edits, stamp{uint32(s.Boot), uint64(meshTime) * MaxRules})
 	if err != nil {
 		return 0, err
 	}

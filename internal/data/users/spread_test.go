@@ -16,7 +16,7 @@ type network struct {
 	t         *testing.T
 	random    *rand.Rand
 	now       time.Duration
-	ids, old  string // the old ones have wire version 6
+	ids       string
 	nodes     map[string]*Spreader
 	streams   []*stream
 	bulkStuck bool
@@ -29,8 +29,8 @@ type stream struct {
 	queue    [][]byte
 }
 
-func newNetwork(t *testing.T, seed uint64, ids, old string) *network {
-	n := &network{t: t, random: rand.New(rand.NewPCG(seed, 0)), ids: ids, old: old, nodes: map[string]*Spreader{}}
+func newNetwork(t *testing.T, seed uint64, ids string) *network {
+	n := &network{t: t, random: rand.New(rand.NewPCG(seed, 0)), ids: ids, nodes: map[string]*Spreader{}}
 	for id := range strings.SplitSeq(ids, "") {
 		sender := func(bulk bool) func(string, []byte) {
 			streams := map[string]*stream{}
@@ -39,16 +39,14 @@ func newNetwork(t *testing.T, seed uint64, ids, old string) *network {
 				n.streams = append(n.streams, streams[peer])
 			}
 			return func(peer string, msg []byte) {
-				if !bulk && old == "" && len(msg) > inlineBytes || strings.ContainsAny(old, id+peer) && msg[0] != wire.KindUsers {
+				if !bulk && len(msg) > inlineBytes {
 					t.Fatalf("%s sends %s %d bytes of kind %d", id, peer, len(msg), msg[0])
 				}
 				streams[peer].queue = append(streams[peer].queue, msg)
 			}
 		}
 		n.nodes[id] = &Spreader{Boot: n.random.Uint64(), Send: sender(false), SendBulk: sender(true),
-			Peer: func(peer string) Peer {
-				return Peer{Compares: !strings.ContainsAny(old, id+peer), Fetches: old == "", Open: true}
-			}}
+			Peer: func(string) Peer { return Peer{Open: true} }}
 		n.nodes[id].Start(new(Table))
 	}
 	return n
@@ -109,7 +107,7 @@ func (n *network) edit(id string, first, count int) (confirmed *bool) {
 		edits = append(edits, edit)
 	}
 	confirmed = new(bool)
-	if _, err := n.nodes[id].Edit(n.now, n.now.Milliseconds(), true, edits, func(saved bool) { *confirmed = saved }); err != nil {
+	if _, err := n.nodes[id].Edit(n.now, n.now.Milliseconds(), edits, func(saved bool) { *confirmed = saved }); err != nil {
 		n.t.Fatal(err)
 	}
 	return confirmed
@@ -137,7 +135,7 @@ func (n *network) expectAgreement() {
 func TestTablesAgreeAfterAnyEditsAndBreaks(t *testing.T) {
 	pairs := strings.Fields("ab bc cd de ac be")
 	for seed := range uint64(40) {
-		n := newNetwork(t, seed, "abcde", []string{"", "", "", "cd"}[seed%4])
+		n := newNetwork(t, seed, "abcde")
 		for range 40 {
 			if n.random.IntN(3) == 0 {
 				n.edit(pairs[n.random.IntN(len(pairs))][:1], n.random.IntN(40), []int{1, 1, 30}[n.random.IntN(3)])
@@ -159,7 +157,7 @@ func TestTablesAgreeAfterAnyEditsAndBreaks(t *testing.T) {
 }
 
 func TestOnlyTheSideThatLacksUsersWaitsAndOnlyWhileTheyAreOnTheirWay(t *testing.T) {
-	n := newNetwork(t, 1, "abcdef", "")
+	n := newNetwork(t, 1, "abcdef")
 	n.link(true, "ab", "bc", "cd", "de", "ce", "ef")
 	confirmed := n.edit("a", 0, 200)
 	for !*confirmed && n.now < Patience {
@@ -196,7 +194,7 @@ func TestOnlyTheSideThatLacksUsersWaitsAndOnlyWhileTheyAreOnTheirWay(t *testing.
 }
 
 func TestAUserThatHasNotChangedWaitsForNoOthers(t *testing.T) {
-	n := newNetwork(t, 1, "abcd", "")
+	n := newNetwork(t, 1, "abcd")
 	n.link(true, "ab", "bc", "cd")
 	n.edit("a", 0, 200)
 	n.run(time.Second)

@@ -81,9 +81,6 @@ type Config struct {
 	// ResumedDropped is that epoch's list of what hosts have dropped.
 	ResumedDropped []epoch.Dropped
 
-	// MayVouch, which may be nil, reports whether every caller can read a report's waitedOut.
-	MayVouch func() bool
-
 	Node  Node
 	Clock *fresh.Clock
 	Links Links

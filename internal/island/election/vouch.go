@@ -37,7 +37,7 @@ func secondLatest(times []time.Duration) (at time.Duration, ok bool) {
 
 // waitedOut is the roster of this node's side, if that side's split is real, and else 0.
 func (e *Elector) waitedOut(now time.Duration) uint64 {
-	if at, ok := secondLatest(e.missedSince(e.wokeAt)); ok && now >= max(at, e.servedAt)+lossWait && e.MayVouch != nil && e.MayVouch() {
+	if at, ok := secondLatest(e.missedSince(e.wokeAt)); ok && now >= max(at, e.servedAt)+lossWait {
 		return roster(e.view)
 	}
 	return 0

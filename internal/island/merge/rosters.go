@@ -11,7 +11,6 @@ import (
 )
 
 // A roster names the rows of a collection. It is asked for as a state is, under a key that no row has.
-// An earlier release would answer with a state, so that waits for level.Rosters.
 type roster struct {
 	store.Roster
 	at time.Duration

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -38,7 +37,7 @@ func (s *sequencer) claim(st *step) {
 
 // doubt gives an op the floor above its session's write in doubt.
 func (s *sequencer) doubt(op *record.Op) {
-	op.Floor, op.Pins = s.turns.overwriteOf(op.Key), s.Level >= level.Doubts.Level
+	op.Floor, op.Pins = s.turns.overwriteOf(op.Key), true
 	if op.Floor != 0 && op.Kind == record.Expire || op.Kind == record.Incr && !record.IsRow(op.Key) || op.Merging == record.Amends {
 		if op.ValueFloor = s.turns.turn.Overwrites.OfValue(record.Owner(op.Key)); op.ValueFloor != 0 {
 			op.Doubter = s.turns.doubter()
@@ -60,11 +59,7 @@ func (t *turns) doubter() *record.Doubter {
 
 // author is that of the session's writes through a node.
 func (s *sequencer) author(node record.Writer) record.Author {
-	author := record.AuthorOf(s.turns.turn.Session, node)
-	if s.Level < level.Doubts.Level {
-		return author.Narrow()
-	}
-	return author
+	return record.AuthorOf(s.turns.turn.Session, node)
 }
 
 // checkClaims refuses an increment that has found no room for its claim. There is some once the nodes that it is about are back.

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -22,9 +21,6 @@ func (s *sequencer) adopt(st *step) record.Result {
 	if orphan := st.op.Rescued(); orphan != nil {
 		s.rescue(st, orphan)
 		return record.Result{}
-	}
-	if s.Level < level.NodeNames.Level { // a script has not passed its node's check
-		st.op.DropNode()
 	}
 	return s.editHistory(st, record.State.Adopt)
 }

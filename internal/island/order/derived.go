@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -94,7 +93,7 @@ func (s *sequencer) edit(st *step) record.Result {
 }
 
 func (s *sequencer) countsScore(state record.State, op *record.Op, value []byte) bool {
-	return op.Kind == record.AddScore && s.Level >= level.FineScores.Level && state.CountScore(op, value)
+	return op.Kind == record.AddScore && state.CountScore(op, value)
 }
 
 // copy runs a Copy. The Require before it has left its source among the pending states, with all that the request carried.

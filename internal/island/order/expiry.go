@@ -1,7 +1,6 @@
 package order
 
 import (
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -23,7 +22,7 @@ func (s *sequencer) living(st *step) record.State {
 		return state
 	}
 	s.turns.inherit(st.op.Key, state)
-	s.clock.Revives = s.Level >= level.Revival.Level
+	s.clock.Revives = true
 	clock := s.clock
 	if clock.Unseen = s.unseen(st.op.Key, state); clock.Unseen != nil && s.Carried != nil { // those are coming, as in a merge by a link
 		*clock.Unseen = clock.Unseen.Minus(s.Carried())

@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/storage/store"
 )
@@ -96,7 +95,7 @@ func (s *sequencer) hasBrought(key []byte, head *record.Head, records frontier.F
 
 // fetch begins one for a key in some state, unless it would bring no more than the last. It gives nil if the host cannot ask.
 func (s *sequencer) fetch(key []byte, state record.State, most int) *fetch {
-	if s.Scout == nil || s.Level < level.Rosters.Level {
+	if s.Scout == nil {
 		return nil
 	}
 	fs, firstAt, informed := &s.fetches, s.now, s.from(s.builder.Next().Seq)

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -147,19 +146,6 @@ func TestADeliveryThatIsRestoredBeforeItsGroupStays(t *testing.T) {
 	}
 	if pending := s.read("XPENDING k g"); pending[0] != ":1" {
 		t.Errorf("the group has %v pending", pending)
-	}
-}
-
-func TestKeepersAgreeOnAGroupFromBeforeTheUpgrade(t *testing.T) {
-	sites := newLogSites(2)
-	host, other := sites[0], sites[1]
-	host.Level = level.Dates.Level - 1
-	host.write("XADD k * n 1")
-	host.write("XGROUP CREATE k g 0")
-	host.Level = level.Dates.Level
-	host.write("XREADGROUP GROUP g c STREAMS k >")
-	if other.merge(host.site); other.store.Stats().Fingerprint != host.store.Stats().Fingerprint {
-		t.Error("a keeper that got the group in a parcel has another fingerprint")
 	}
 }
 

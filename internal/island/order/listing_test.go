@@ -6,49 +6,8 @@ import (
 	"testing"
 
 	"atoll/internal/data/glob"
-	"atoll/internal/data/level"
 	"atoll/internal/storage/store"
 )
-
-// tellAt runs some steps with the mesh at a feature level, and gives site a.
-func (x *tale) tellAt(mesh level.Level, steps string) *teller {
-	for _, s := range x.sites {
-		s.Level = mesh
-		s.store.ListAt(mesh)
-	}
-	for step := range strings.SplitSeq(steps, ";") {
-		x.run(strings.Fields(step))
-	}
-	return x.sites["a"]
-}
-
-// What level 1 wants was read from release 0.4.0, given the same records.
-func TestConflictsAreListedAsByTheLastReleaseUntilTheLevelRises(t *testing.T) {
-	const expiredAtB = "b put hash f; b EXPIRE 1; b reads; a put hash f; "
-	for _, c := range []struct {
-		steps         string
-		before, after writeSet
-	}{
-		{expiredAtB + "a DEL; a meets b", 1, 1},
-		{expiredAtB + "a put string; a meets b", 1, 0},
-		{"c put hash g; a add hash g; c meets a; c add hash g; a meets c; a DEL; b add hash g; a meets b", 0, 2},
-	} {
-		x, _ := tell(nil)
-		before := x.tellAt(1, c.steps).conflicts()
-		if after := x.tellAt(2, "a reads").conflicts(); before != c.before || after != c.after {
-			t.Errorf("%s lists %d and then %d, want %d and %d", c.steps, before, after, c.before, c.after)
-		}
-	}
-}
-
-func TestAConflictFromBeforeTheLevelRoseOutlastsTheNextWrite(t *testing.T) {
-	x, _ := tell(nil)
-	x.tellAt(1, "b put hash f; b EXPIRE 1; b reads; a put hash f; a DEL; a meets b")
-	x.check("a")
-	if got := x.tellAt(2, "a put hash g").conflicts(); got != 1 {
-		t.Errorf("it lists %d", got)
-	}
-}
 
 // The members are conflicts, though none has a rival or is archived.
 func TestAKeyWhoseMembersHaveLapsedIsAmongTheConflicted(t *testing.T) {
@@ -91,16 +50,5 @@ func TestAKeeperListsAKeyWithConflictsHoweverManyStepsItSkips(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestOpenALostCountHasAnotherVersionThanInTheLastRelease(t *testing.T) {
-	const in040 = "0000000000000000-0000000000000000-0000000000000000-0000000000000001-1@zset:67"
-	x, _ := tell(nil)
-	lost := x.tellAt(1, "b add zset g; a add hash g; b meets a; a meets b").store.Inspect(mergedKey).Conflicts
-	if len(lost) != 1 || string(lost[0].Value) != "1" {
-		t.Errorf("the conflicts are %+v", lost)
-	} else if lost[0].Version == in040 {
-		t.Error(ifMended)
 	}
 }

@@ -5,14 +5,12 @@ import (
 	"runtime"
 	"testing"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
 // correctedAndForked is an island that has corrected so many twins of each key, and has then merged one more increment of each.
-func correctedAndForked(t *testing.T, keys, twins int, at level.Level) island {
+func correctedAndForked(t *testing.T, keys, twins int) island {
 	north, south := newIsland(t, 1), newIsland(t, 2)
-	north.Level, south.Level = at, at
 	both := func(ops ...record.Op) {
 		north.do(ops...)
 		south.do(ops...)
@@ -36,7 +34,7 @@ func correctedAndForked(t *testing.T, keys, twins int, at level.Level) island {
 
 // Memory stands for time here, since joining a key's siblings copies all their corrections.
 func TestLookingForTwinsJoinsAKeyOnce(t *testing.T) {
-	in := correctedAndForked(t, 1, 3000, 1) // where each has a tally of its own
+	in := correctedAndForked(t, 1, 3000)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	ops, _ := in.store.BeginRecount().Next(nil)

@@ -6,7 +6,6 @@ import (
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -122,7 +121,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		}
 	}
 	if done, ran := record.DoneBy(g.op, s.results[at:], s.stamp); ran && v == record.Ran {
-		counting.Into(&done, s.builder.Next().Seq, s.Level >= level.RankedRuns.Level)
+		counting.Into(&done, s.builder.Next().Seq, true)
 		if (len(steps) > 1 || steps[0].op.Kind >= record.Select) && !done.Fits() {
 			return false
 		}

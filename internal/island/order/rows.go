@@ -3,7 +3,6 @@ package order
 import (
 	"bytes"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -80,7 +79,7 @@ func (s *sequencer) lookAt(st *step) *opened {
 	s.closeRows()
 	state := s.living(st).Clone()
 	s.opened = opened{step: *st, is: true, kind: st.op.Opens(), state: state, head: state.Head(), stamp: s.turns.under.LeastStamp(state)}
-	s.opened.head.Leaves = s.Level >= level.Chores.Level
+	s.opened.head.Leaves = true
 	return &s.opened
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/island/stock"
 	"atoll/internal/storage/store"
@@ -62,8 +61,6 @@ type sequencer struct {
 	refilled    frontier.Dot      // the entry after the last of unlessRefilled
 	firstDot    frontier.Dot      // of its entries
 
-	// Level is the mesh's. It must be set before the first request, and whenever it rises.
-	Level level.Level
 	// Parting, which may be nil, gives 0 if every known node is in the island, and otherwise changes whenever one leaves.
 	Parting func() uint64
 	// Carried, which may be nil, gives the records of the files that the island is taking in.
@@ -115,7 +112,7 @@ type sequencer struct {
 func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
 	return sequencer{store: s, outOfIsland: outOfIsland, taken: map[uint64]uint64{}, next: o.Start, partial: o.Partial, pending: newPending(),
 		tag: o.Epoch.Tag(), own: o.Own(), shared: o.Inherited().Minus(oneSided(o)), oneSided: oneSided(o), partedSuffix: []byte(PartedVersion("", o.Epoch.String())),
-		turns: turns{own: o.Own()}, Level: level.This.Reads}
+		turns: turns{own: o.Own()}}
 }
 
 func (s *sequencer) begin(stamp int64) {
@@ -365,8 +362,8 @@ func (s *sequencer) run(st *step) record.Result {
 	}
 	s.claim(st)
 	st.op.Absent, st.op.RestsOn = s.absent(&st.op, state), s.restsOn(&st.op)
-	st.op.Under, st.op.Windows = s.floorFor(&st.op, state), s.Level >= level.Windows.Level
-	if st.op.Kind == record.Incr && record.IsRow(st.op.Key) && s.Level >= level.RankedRuns.Level {
+	st.op.Under, st.op.Windows = s.floorFor(&st.op, state), true
+	if st.op.Kind == record.Incr && record.IsRow(st.op.Key) {
 		st.op.ClearedUpTo = s.opened.head.ClearedUpTo(s.next.Origin)
 	}
 	if st.op.Kind == record.Incr {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -14,7 +13,7 @@ const PackingTime = 5 * time.Second
 // shelve comes before a write replaces a row's expired ones; see record/shelf.go. Only an island that is cut off can have renewed
 // them, and only the collection that it had as it left, or that a file has brought it. So a member needs one shelf for each parting, however often it expires.
 func (s *sequencer) shelve(st *step, o *opened, row record.State) {
-	if s.Parting == nil || s.Parting() == 0 || s.Level < level.Revival.Level || o.kind == record.TypeStream { // no entry is written twice
+	if s.Parting == nil || s.Parting() == 0 || o.kind == record.TypeStream { // no entry is written twice
 		return
 	}
 	for i, expired := range o.head.Expired(o.kind, row, s.write(st.writer)) {

@@ -6,7 +6,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/island/stock"
 )
@@ -81,7 +80,7 @@ func (s *sequencer) runOnStock(st *step) record.Result {
 	}
 	st.op.Absent = s.absent(&st.op, state)
 	write := state.WithLedger
-	if _, exists := state.Value(nil); !exists && s.Level >= level.Foundings.Level {
+	if _, exists := state.Value(nil); !exists {
 		write = state.Founded
 	} else if paid := s.Stocks.Repay(&st.op, state, &ledger); len(paid) > 0 {
 		write = func(g record.Ledger, by *record.Op, w record.Write) (record.State, []record.Sibling, record.Result) {
@@ -99,7 +98,7 @@ func (s *sequencer) runOnStock(st *step) record.Result {
 
 // countsOnceAnyway reports whether op is a restore's, whose repeat the join takes back.
 func (s *sequencer) countsOnceAnyway(op *record.Op) bool {
-	return op.Cond == record.IfAbsent && s.Level >= level.Foundings.Level
+	return op.Cond == record.IfAbsent
 }
 
 func (s *sequencer) uncountStock(st *step, state record.State) record.Result {

@@ -3,7 +3,6 @@ package order
 import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 )
@@ -112,7 +111,7 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	if rows.Loose = st.op.Kind == record.AddEntry && s.store.IsLoose(key); rows.Behind {
 		coming, _ := s.lacked(key, &head)
 		f := s.fetches.byKey[string(key)]
-		rows.AppHasMore = len(coming) > 0 && s.Level >= level.Rosters.Level && (st.completed == nil || !st.completed.All.Covers(coming))
+		rows.AppHasMore = len(coming) > 0 && (st.completed == nil || !st.completed.All.Covers(coming))
 		rows.Sampled = f.hasSampled(coming) && (f.All || f.most == briefFetch)
 		rows.Coming = func(name string) bool {
 			return len(coming) == 0 || s.Scout.MayChange(record.AppendRowKey(nil, record.TypeStream, key, name), coming) // with none, the index lags
@@ -130,15 +129,13 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		draft.next = s.pending.next
 	}
 	rows.Put = func(name string, value []byte) { put(name, value, record.ByWeight) }
-	if s.Level >= level.Dates.Level {
-		rows.PutAs, rows.SetBy = put, func(name string) frontier.Dot { return v.Row(name).SetBy() }
-		rows.LastExpired = func() string {
-			name := s.store.LastRow(key, record.TypeStream, stream.PastEntries) // the store may have yet to hear of the expiry
-			if name == "" || len(head.Expired(record.TypeStream, v.Row(name), record.Write{})) == 0 {
-				return ""
-			}
-			return name
+	rows.PutAs, rows.SetBy = put, func(name string) frontier.Dot { return v.Row(name).SetBy() }
+	rows.LastExpired = func() string {
+		name := s.store.LastRow(key, record.TypeStream, stream.PastEntries) // the store may have yet to hear of the expiry
+		if name == "" || len(head.Expired(record.TypeStream, v.Row(name), record.Write{})) == 0 {
+			return ""
 		}
+		return name
 	}
 	return v, rows
 }
@@ -191,7 +188,7 @@ func (s *sequencer) loadRow(op *record.Op) {
 	if op.Kind == record.Set {
 		op.Value = stream.Copied(string(name), op.Value)
 	}
-	if s.Level >= level.Dates.Level && stream.IsEntryOrGroup(string(name)) {
+	if stream.IsEntryOrGroup(string(name)) {
 		op.Merging = record.Dated
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"atoll/internal/api/resp"
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 	"atoll/internal/storage/store"
@@ -318,33 +317,26 @@ func TestAReaderPassesTheEndOfAFullRun(t *testing.T) {
 	}
 }
 
-// Below feature level 2 the rows go at once, and one chore takes the rest. From then on they wait for the floor, and each chore takes 5,000.
+// The rows wait for the floor, and each chore takes 5,000.
 func TestADestroyedGroupLeavesNoRowHoweverManyItHad(t *testing.T) {
-	for mesh, remade := range map[level.Level]string{1: "-TRYAGAIN", 2: "+OK"} {
-		s := newLogSites(1)[0]
-		s.Level = mesh
-		s.write("XGROUP CREATE k g 0 MKSTREAM")
-		for range 25 {
-			s.do(slices.Repeat([]record.Op{streamOp("XADD k MAXLEN 1000 * n 1")}, 1000)...)
-			s.write("XREADGROUP GROUP g c STREAMS k >")
-		}
-		if got := fmt.Sprint(s.read("XPENDING k g")[0], s.write("XGROUP DESTROY k g"), s.write("XGROUP CREATE k g 0")[0]); got != ":25000[:1]"+remade {
-			t.Fatal(got)
-		}
-		mostLeft := []int{1002}
-		if mesh == 2 {
-			if pending := s.read("XPENDING k g"); pending[0] != ":0" {
-				t.Fatal(pending)
-			}
-			s.write("XGROUP DESTROY k g")
-			raiseFloor([]logSite{s})
-			mostLeft = []int{21006, 16006, 11006, 6006, 1006, 1002}
-		}
-		for chore, most := range mostLeft {
-			s.tidy()
-			if index, _, _ := s.store.Members(mergedKey); index.Len() > most {
-				t.Errorf("at level %d, chore %d leaves %d rows", mesh, chore, index.Len())
-			}
+	s := newLogSites(1)[0]
+	s.write("XGROUP CREATE k g 0 MKSTREAM")
+	for range 25 {
+		s.do(slices.Repeat([]record.Op{streamOp("XADD k MAXLEN 1000 * n 1")}, 1000)...)
+		s.write("XREADGROUP GROUP g c STREAMS k >")
+	}
+	if got := fmt.Sprint(s.read("XPENDING k g")[0], s.write("XGROUP DESTROY k g"), s.write("XGROUP CREATE k g 0")[0]); got != ":25000[:1]+OK" {
+		t.Fatal(got)
+	}
+	if pending := s.read("XPENDING k g"); pending[0] != ":0" {
+		t.Fatal(pending)
+	}
+	s.write("XGROUP DESTROY k g")
+	raiseFloor([]logSite{s})
+	for chore, most := range []int{21006, 16006, 11006, 6006, 1006, 1002} {
+		s.tidy()
+		if index, _, _ := s.store.Members(mergedKey); index.Len() > most {
+			t.Errorf("chore %d leaves %d rows", chore, index.Len())
 		}
 	}
 }

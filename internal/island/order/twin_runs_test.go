@@ -77,25 +77,6 @@ func TestNoRunIsTakenBackForOneOfWhichOnlyTheNoteHasCome(t *testing.T) {
 	}
 }
 
-func TestRunsOfBothFeatureLevelsCountOnce(t *testing.T) {
-	for old := range 8 {
-		islands := []island{newIsland(t, 1), newIsland(t, 2), newIsland(t, 3)}
-		for i, in := range islands {
-			if old>>i&1 != 0 {
-				in.Level = 1
-			}
-			in.runAs("id", incr("n", 1))
-		}
-		for _, pair := range [][2]int{{1, 2}, {0, 2}, {0, 1}} {
-			islands[pair[0]].learn(islands[pair[1]])
-			islands[pair[0]].uncount()
-		}
-		if got := islands[0].number("n"); got != 1 {
-			t.Errorf("with level 1 in the islands %03b, the total is %d", old, got)
-		}
-	}
-}
-
 func TestAConflictHasEachIDOnce(t *testing.T) {
 	for name, then := range map[string]func(a, b, c island){
 		"beside its winner": func(a, b, c island) { a.learn(b, c) },
@@ -130,7 +111,7 @@ func TestAConflictHasEachIDOnce(t *testing.T) {
 }
 
 func TestManyCorrectionsLeaveACounterSmall(t *testing.T) {
-	if size := correctedAndForked(t, 1, 2000, 2).store.State([]byte("0")).Size(); size > 1000 {
+	if size := correctedAndForked(t, 1, 2000).store.State([]byte("0")).Size(); size > 1000 {
 		t.Errorf("it has %d bytes", size)
 	}
 }

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -9,13 +8,13 @@ import (
 func (s *sequencer) vacates(o *opened) bool {
 	key := o.step.op.Key
 	_, away := s.lacked(key, &o.head) // which needs no copy of the index
-	return len(away) > 0 && s.Level >= level.Vacating.Level && !s.isChore() && s.veto == record.Applied && o.kind != record.TypeStream &&
+	return len(away) > 0 && !s.isChore() && s.veto == record.Applied && o.kind != record.TypeStream &&
 		s.wholeness(key, &o.head) == parted && s.draftOf(key, &o.head).Len() == 0
 }
 
 // mayRefill reports whether a collection that counts as whole may have members in records that were written off.
 func (s *sequencer) mayRefill(key []byte, head *record.Head) bool {
-	return head.Exists && s.Level >= level.Vacating.Level && len(s.forgone(key, head)) > 0 && s.wholeness(key, head) == whole
+	return head.Exists && len(s.forgone(key, head)) > 0 && s.wholeness(key, head) == whole
 }
 
 // unlessRefilled is a state with a vacated head. But first that is undone, unless the key is still a collection with no member in reach.

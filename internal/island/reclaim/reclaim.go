@@ -48,8 +48,6 @@ type Reclaimer struct {
 	Eager bool
 	// Tight says that the store is nearly full. Even a few markers may then hide much of it.
 	Tight bool
-	// Strict says that the mesh may have a strict floor.
-	Strict bool
 
 	// Rounds go on until the markers from before until have been freed, and then for so many more,
 	// unless a pass finds nothing left to do.
@@ -90,11 +88,11 @@ func (r *Reclaimer) stepRound(now time.Duration) {
 	case floor.Latest() > time+setBack.Milliseconds():
 		r.round, r.until = round{}, min(r.until, time)
 		r.raise(now, &record.Floor{Era: floor.Era + 1})
-	case r.Strict && !floor.Strict && floor != record.NoFloor:
+	case !floor.Strict && floor != record.NoFloor:
 		r.raise(now, &record.Floor{Strict: true})
 	case r.from != nil && r.Cleared(r.goal):
 		next := r.from.Next(r.cleared, time-leastAge.Milliseconds())
-		next.Strict = r.Strict
+		next.Strict = true
 		r.cleared, r.from, r.owed = r.goal, nil, max(r.owed-1, 0)
 		r.pass.roundTook(now, now-r.beganAt)
 		r.raise(now, next)

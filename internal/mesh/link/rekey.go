@@ -18,7 +18,6 @@ import (
 const (
 	rekeyEvery = 10 * time.Minute
 	rekeyRetry = 2 * time.Second
-	rekeyWire  = 7 // the first wire version with these frames
 	// publicKeySize is that of X25519.
 	publicKeySize = 32
 )
@@ -37,9 +36,6 @@ func (l *link) leadsRekeying() bool { return l.e.cfg.ID < l.peer.id }
 func (l *link) stepRekey(now time.Duration) {
 	k := &l.rekeying
 	if now-l.session.sequel.agreedAt < rekeyEvery || now-k.offeredAt < rekeyRetry || !l.leadsRekeying() {
-		return
-	}
-	if shared, _ := l.e.terms.release.Wire(l.peer.release); shared < rekeyWire {
 		return
 	}
 	if k.offeredAt = now; k.offered == nil {

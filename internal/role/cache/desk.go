@@ -116,7 +116,7 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 		d.due, c.sendBy = append(d.due, c), by
 	}
 	if j.ops != nil && res.Fate == order.Saved {
-		c.results = d.front.appendShown(c.results, c.peer, j.keys, startShownResult)
+		c.results = d.front.appendShown(c.results, j.keys, startShownResult)
 	}
 	before := len(c.results)
 	if res.spared, res.answer = j.spared, j.answer; c.thin && j.ops != nil {

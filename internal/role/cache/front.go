@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
@@ -44,7 +43,6 @@ type Config struct {
 	Barrier   *fresh.Barrier
 	Lease     *fresh.Lease
 	Requester *order.Requester
-	Level     func() *level.State
 	MeshTime  func(now time.Duration) int64
 	Clock     func(now time.Duration) record.Clock             // for deadlines
 	Way       func() int64                                     // by about how many milliseconds that trails the host's
@@ -233,9 +231,6 @@ func (f *Front) Write(now time.Duration, r *order.Request) {
 	if record.CheckRequest(r.Ops) != nil {
 		r.Done(order.Outcome{Fate: order.Refused, Reason: order.Oversized})
 		return
-	}
-	if f.Level().Mesh < level.IDMessages.Level {
-		record.DropMessages(r.Ops)
 	}
 	if held := f.Replica.Held(); f.Direct() && len(f.waiting) == 0 && !f.holdWrites && held.Covers(r.Need) {
 		f.Requester.Submit(now, r)

@@ -11,7 +11,6 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/glob"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
@@ -64,7 +63,6 @@ func newSite(t *testing.T, memory int) *site {
 		n := &node{site: s, from: Source{Node: source, Whole: true}}
 		n.Front = NewFront(Config{ID: id, Memory: memory, Links: n, Replica: r, Barrier: fresh.NewBarrier(s.now, id), Lease: fresh.NewLease(s.now),
 			Requester: order.NewRequester(order.RequesterConfig{Replica: r, Rand: rand.New(rand.NewPCG(1, 1))}), MeshTime: time.Duration.Milliseconds,
-			Level: func() *level.State { return &level.State{Mesh: level.This.Reads} },
 			Clock: func(now time.Duration) record.Clock { return record.Clock{Now: now.Milliseconds()} }})
 		n.Barrier.Follow(s.now, s.opening, nil)
 		n.desk, s.nodes[id] = NewDesk(n.Front), n

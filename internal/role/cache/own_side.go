@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -34,7 +33,7 @@ func (j *job) hostCompletes() bool {
 
 // askedOfOwnSide is the part of ownSide that the source will name to its host as coming, so that it need not hold it.
 func (f *Front) askedOfOwnSide(held frontier.Frontier) frontier.Frontier {
-	if !f.source.Whole || f.Level().Mesh < level.Rosters.Level {
+	if !f.source.Whole {
 		return nil
 	}
 	return f.ownSide(held).Intersect(f.Barrier.Unmerged(held))

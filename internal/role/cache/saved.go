@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 )
@@ -26,9 +25,7 @@ func appendSaved(b, key, entry []byte) []byte {
 
 // shareTrace adds a trace of such a write.
 func (f *Front) shareTrace(key []byte, t trace) {
-	if f.Level().Mesh >= level.Traces.Level {
-		f.saved = appendSaved(f.saved, traceKey(nil, key), t.append(nil))
-	}
+	f.saved = appendSaved(f.saved, traceKey(nil, key), t.append(nil))
 }
 
 // shareSaved passes those on. seen covers them.

@@ -9,16 +9,10 @@ import (
 // A keeper holds its apps and callers to the rows that a host has shown them; see store.ShownRows. A caller may move,
 // and a keeper restart. So such a note comes with each answer about its collection, and goes back with each job.
 
-// shownWire is the first wire version with those notes.
-const shownWire = 7
-
-// appendShown adds to a message for a peer the notes of some keys, each after what start appends.
-func (f *Front) appendShown(b []byte, peer string, keys [][]byte, start func([]byte) []byte) []byte {
+// appendShown adds to a message the notes of some keys, each after what start appends.
+func (f *Front) appendShown(b []byte, keys [][]byte, start func([]byte) []byte) []byte {
 	shown := f.Replica.Store().Shown()
 	if !shown.Any() {
-		return b
-	}
-	if info, _ := f.Links.Peer(peer); info.Wire < shownWire {
 		return b
 	}
 	told := map[string]bool{}

@@ -119,7 +119,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 		f.out = append(f.out, wire.KindJobs)
 	}
 	if f.askToFollow(now, j); j.ops != nil || j.queries != nil {
-		f.out = f.appendShown(f.out, peer, j.keys, startShownJob)
+		f.out = f.appendShown(f.out, j.keys, startShownJob)
 	}
 	msg := appendJob(f.out, f.sent.nextID(), &out, now)
 	if len(msg)-len(f.out) > MaxAnswerBytes && j.ops != nil { // the source must then hold what the write cannot carry

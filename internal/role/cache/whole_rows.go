@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 	"atoll/internal/storage/store"
@@ -33,7 +32,7 @@ func wholeKey(key []byte) []byte { return traceKey(nil, traceKey(nil, key)) }
 
 // askToFollow goes ahead of a job on a thin link.
 func (f *Front) askToFollow(now time.Duration, j *job) {
-	if !f.source.Thin || !f.source.Keeps || f.Level().Mesh < level.WholeRows.Level {
+	if !f.source.Thin || !f.source.Keeps {
 		return
 	}
 	k, own := f.keeper, f.Replica.Store()

@@ -3,7 +3,6 @@ package member
 import (
 	"time"
 
-	"atoll/internal/data/level"
 	"atoll/internal/island/election"
 	"atoll/internal/mesh/view"
 )
@@ -30,7 +29,7 @@ func (n *Node) bid(now time.Duration) (bid view.Bid) {
 	if n.rooted(now) {
 		bid = view.Rooted
 	}
-	if n.mesh.OnlyDelayed() && n.Level().Mesh >= level.Delays.Level {
+	if n.mesh.OnlyDelayed() {
 		bid |= view.Delayed
 	}
 	if n.incumbent(now) {

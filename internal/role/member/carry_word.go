@@ -3,7 +3,6 @@ package member
 import (
 	"time"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 )
@@ -28,9 +27,8 @@ type carryWord struct {
 }
 
 func (n *Node) oweCarryWord(now time.Duration) {
-	if w := &n.carryWord; n.Level().Mesh >= level.Revival.Level {
-		w.owed, w.sendAt = w.owed+1, now
-	}
+	w := &n.carryWord
+	w.owed, w.sendAt = w.owed+1, now
 }
 
 func (n *Node) stepCarryWord(now time.Duration) {

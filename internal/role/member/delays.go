@@ -52,7 +52,7 @@ func (n *Node) describeWriteTime(now time.Duration) []status.Delay {
 			add(status.Sync, id, "the disk of "+role+id, report.Sync)
 		}
 	}
-	if outposts := n.awaitedOutposts(); len(path) > 0 && len(outposts) > 0 {
+	if outposts := n.offsite.awaited; len(path) > 0 && len(outposts) > 0 {
 		wait := n.view.Tree(n.elector.Elected()).RoundTrip(outposts[0])
 		if report, _ := n.surveyor.Report(now, keeper); keeper != n.elector.Elected() { // it syncs meanwhile
 			wait -= report.Sync

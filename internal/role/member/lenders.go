@@ -25,7 +25,7 @@ type loans struct{ lenders, outposts, leaders []string }
 // lent is Front.Lent. A node whose disk has failed or stalled goes on serving.
 func (n *Node) lent(lender string) bool {
 	l := n.savedLenders()
-	named := slices.Contains(l.saved.lenders, lender) && (len(l.saved.outposts) == 0 || slices.Equal(l.saved.outposts, n.awaitedOutposts()))
+	named := slices.Contains(l.saved.lenders, lender) && (len(l.saved.outposts) == 0 || slices.Equal(l.saved.outposts, n.offsite.awaited))
 	return named && (n.epochSaved() || n.elector.Following().Epoch.None()) || n.cannotSave()
 }
 
@@ -52,7 +52,7 @@ func (n *Node) savedLenders() *lenders {
 // hasNewLender reports whether meta must be saved at once.
 func (n *Node) hasNewLender() bool {
 	saving := n.lenders.saving
-	return n.front.Withholds() && !(n.lenders.savingLeads == n.front.FarLeads() && slices.Equal(n.front.Lenders(), saving.lenders) && slices.Equal(n.awaitedOutposts(), saving.outposts))
+	return n.front.Withholds() && !(n.lenders.savingLeads == n.front.FarLeads() && slices.Equal(n.front.Lenders(), saving.lenders) && slices.Equal(n.offsite.awaited, saving.outposts))
 }
 
 // appendLoans encodes them for the next meta.
@@ -61,7 +61,7 @@ func (n *Node) appendLoans(b []byte) []byte {
 	all := l.unmet
 	if l.saving = (loans{lenders: n.front.Lenders()}); len(l.saving.lenders) > 0 {
 		o := n.elector.Following()
-		l.saving.outposts, l.saving.leaders = n.awaitedOutposts(), []string{o.Epoch.Host, o.Standby}
+		l.saving.outposts, l.saving.leaders = n.offsite.awaited, []string{o.Epoch.Host, o.Standby}
 		all = withLoans(all, l.saving)
 	}
 	l.saved.lenders = slices.DeleteFunc(slices.Clone(l.saved.lenders), func(id string) bool { return !slices.Contains(l.saving.lenders, id) })

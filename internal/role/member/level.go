@@ -7,7 +7,6 @@ import (
 
 	"atoll/internal/data/level"
 	"atoll/internal/data/status"
-	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
 )
 
@@ -41,9 +40,6 @@ func (n *Node) wireLevel(now time.Duration) (err error) {
 		Rose: func(now time.Duration, l level.Level) {
 			n.env.Log.Info("the mesh has a new feature level", "level", l)
 			n.useLevel(now, l)
-			if h, ok := n.duty.(*order.Host); ok {
-				h.Level = l
-			}
 		}})
 	if err == nil {
 		n.useLevel(now, n.Level().Mesh)
@@ -53,7 +49,6 @@ func (n *Node) wireLevel(now time.Duration) (err error) {
 
 func (n *Node) useLevel(now time.Duration, l level.Level) {
 	n.links.Require(now, l)
-	n.replica.Store().ListAt(l)
 	if l >= level.GuardedFiles.Level {
 		n.replica.UseNewestFormat()
 	}

@@ -17,14 +17,11 @@ const (
 	longBatch = 8192
 	// warningLasts is also the most by which a warning can delay the news of a crash.
 	warningLasts = 1200 * time.Millisecond
-	warningWire  = 7
 )
 
 func (n *Node) warnOfLongTurn() {
 	for peer := range n.links.Peers {
-		if info, _ := n.links.Peer(peer); info.Wire >= warningWire {
-			n.links.Send(peer, link.Control, []byte{wire.KindLongTurn})
-		}
+		n.links.Send(peer, link.Control, []byte{wire.KindLongTurn})
 	}
 }
 

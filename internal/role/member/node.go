@@ -220,8 +220,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.wireHealth()
 	n.notePlace()
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.followed, Resumed: n.resumedPartial(), ResumedDropped: n.meta.dropped,
-		MayVouch: func() bool { return n.Level().Mesh >= level.Vouching.Level },
-		Node:     member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
+		Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
 	n.elector.Draining = n.draining
 	n.wireDataPath(now)
 	n.front.Inherit(now, n.meta.bequest)
@@ -251,7 +250,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
 		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock, Way: n.way,
-		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, Level: n.Level, NoteShown: n.addShownRows})
+		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, NoteShown: n.addShownRows})
 	n.front.Lent, n.front.LeadsSaved, n.front.Bequeathed, n.lenders.startedAt = n.lent, n.leadsSaved, n.bequeathed, now
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()

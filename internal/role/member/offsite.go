@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/link"
@@ -78,20 +77,12 @@ func (n *Node) noteOffsite(batch frontier.Range) {
 	}
 }
 
-// awaitedOutposts lists those of which one must have a write before this node's apps get its OK.
-func (n *Node) awaitedOutposts() []string {
-	if len(n.offsite.awaited) == 0 || n.Level().Mesh < level.Offsite.Level {
-		return nil
-	}
-	return n.offsite.awaited
-}
-
 // offsiteTrip is what that wait adds to a write. A node with no copy may use a keeper of the host's site, wherever it is.
 func (n *Node) offsiteTrip() time.Duration {
 	if !n.whole() {
 		return cmp.Or(n.offsite.trip, n.route.radius) // a leaf may not see another site become ready
 	}
-	if len(n.awaitedOutposts()) == 0 {
+	if len(n.offsite.awaited) == 0 {
 		return 0
 	}
 	return n.offsite.trip
@@ -109,7 +100,7 @@ func (n *Node) stepOffsite(now time.Duration) {
 			records = n.replica.Accepted()
 		}
 	}
-	if len(records) == 0 || n.Level().Mesh < level.Offsite.Level {
+	if len(records) == 0 {
 		return
 	}
 	if o.outpost {

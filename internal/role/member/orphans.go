@@ -35,7 +35,6 @@ type rescue struct {
 func (n *Node) reviewOrphans(now time.Duration) {
 	r, store := &n.ageing.rescue, n.replica.Store()
 	held := n.replica.Held()
-	store.ListAt(n.Level().Mesh) // it may be a new one
 	// A host that lacks the winners goes on replacing their losers, which are then only passing by.
 	store.Review(n.replica.Seen(), n.barrier.CaughtUp(held) && n.barrier.HostHolds().Covers(held))
 	count := store.OrphanCount()

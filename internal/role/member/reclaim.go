@@ -20,7 +20,7 @@ import (
 func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 	n.shareFloor(now)
 	host, _ := n.duty.(*order.Host)
-	if host == nil || host.Sealed() || !n.whole() || n.retiring || !n.clock.Running() || n.Level().Mesh < level.Freeing.Level {
+	if host == nil || host.Sealed() || !n.whole() || n.retiring || !n.clock.Running() {
 		n.reclaimer = nil
 		return math.MaxInt64
 	}
@@ -31,7 +31,7 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 	if r := (reclaiming{n, host}); n.reclaimer == nil || n.reclaimer.Node != r {
 		n.reclaimer = &reclaim.Reclaimer{Node: r, Eager: n.cfg.FreesEagerly}
 	}
-	n.reclaimer.Strict, n.reclaimer.Tight = n.Level().Mesh >= level.StrictFloor.Level, n.Tight()
+	n.reclaimer.Tight = n.Tight()
 	return n.reclaimer.Step(now)
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
@@ -64,7 +63,7 @@ func (n *Node) noteStamping(now time.Duration) {
 	r, clock := &n.expiry.reordering, n.clock.Read(0)
 	if !r.followed.SameClock(clock) {
 		r.work = nil
-		if lead := r.followed.StampsOver(clock); lead != 0 && n.whole() && n.Level().Mesh >= level.Reordering.Level {
+		if lead := r.followed.StampsOver(clock); lead != 0 && n.whole() {
 			r.work = &record.Misdating{Records: r.epochs.Intersect(n.replica.Held()), Lead: lead}
 		}
 		r.epochs, r.opening, r.row, r.dueAt = nil, nil, 0, now+reorderAfter

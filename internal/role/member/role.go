@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/view"
 	"atoll/internal/role/cache"
@@ -114,7 +113,7 @@ func (n *Node) leave(now time.Duration) {
 	k.inFeed = n.feed.HasChildren()
 	n.replica.Bypass(k.inFeed)
 	m := n.meta
-	if m.Joined = false; n.replica.Store().HasStock() && n.view.Absent > 0 && n.Level().Mesh >= level.Bystanders.Level {
+	if m.Joined = false; n.replica.Store().HasStock() && n.view.Absent > 0 {
 		m.handedOn = m.handedOn.Union(member{n}.Position())
 	}
 	if n.front.Drop(now, func() bool { return n.replica.Drop(now, m.encode()) }) {

@@ -202,7 +202,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 		RoundTrip: n.route.roundTrip,
 		HostHolds: n.barrier.HostHolds(),
 		Coming:    n.coming(),
-		Offsite:   len(n.awaitedOutposts()) > 0,
+		Offsite:   len(n.offsite.awaited) > 0,
 	})
 	if n.route.moved {
 		n.route.moved, n.tailOffer = false, order.TailOffer{}

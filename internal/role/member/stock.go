@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
@@ -17,7 +16,7 @@ import (
 
 // stepStock does the node's part as a holder of shares, and as a host.
 func (n *Node) stepStock(now time.Duration) (next time.Duration) {
-	n.holder.Observe(n.view, n.elector.Following(), (n.whole() || n.holder.InUse()) && n.Level().Mesh >= level.Bystanders.Level)
+	n.holder.Observe(n.view, n.elector.Following(), n.whole() || n.holder.InUse())
 	if n.holder.HasCandidates() && n.view.Absent == 0 && n.whole() && n.hasMerged() && !n.holder.HasStock() {
 		n.holder.SeeNoStock()
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
@@ -60,7 +59,7 @@ func (n *Node) stepTidying(now time.Duration) (next time.Duration) {
 		return x.lookAt
 	}
 	x.lookAt = now + expireGap
-	x.Expect(n.Level().Mesh >= level.Chores.Level && (n.view.Absent > 0 || len(n.roll.Partings()) > 0))
+	x.Expect(n.view.Absent > 0 || len(n.roll.Partings()) > 0)
 	if ops := x.Next(own, tidyRows, x.open == 0); len(ops) > 0 {
 		x.open++
 		n.front.Write(now, &order.Request{Ops: ops, Deadline: now + expireEvery, Done: func(o order.Outcome) {

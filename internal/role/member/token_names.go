@@ -8,9 +8,6 @@ import (
 	"atoll/internal/mesh/link"
 )
 
-// namesWire is the first wire version with wire.KindTokenNames.
-const namesWire = 7
-
 // tokenNames are what the mesh's session tokens are known by. They go ahead of the adverts on every link,
 // so a node that has met its mesh and has none knows that none was drawn.
 type tokenNames struct {
@@ -26,7 +23,7 @@ func (n *Node) publishTokenNames() {
 }
 
 func (n *Node) tellTokenNames(peer string) {
-	if info, _ := n.links.Peer(peer); len(n.tokenNames.drawn) > 0 && info.Wire >= namesWire {
+	if len(n.tokenNames.drawn) > 0 {
 		n.links.Send(peer, link.Control, n.tokenNames.drawn.Append([]byte{wire.KindTokenNames}))
 	}
 }

@@ -6,15 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/users"
 	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
 )
-
-// marksWire is the first wire version with wire.KindUserMarks.
-const marksWire = 7
 
 // seeking is how far a node can trust its table of users.
 type seeking struct {
@@ -84,9 +80,8 @@ func (n *Node) wireUsers() {
 	n.users.Send = func(peer string, msg []byte) { n.links.Send(peer, link.Control, msg) }
 	n.users.SendBulk = func(peer string, msg []byte) { n.links.Send(peer, link.Feed, msg) }
 	n.users.Peer = func(id string) users.Peer {
-		info, _ := n.links.Peer(id)
-		compares, m := info.Wire >= marksWire, n.view.Member(id)
-		return users.Peer{Compares: compares, Fetches: compares && n.Level().Mesh >= level.FetchedUsers.Level, Near: m != nil && m.Site == n.cfg.Site,
+		m := n.view.Member(id)
+		return users.Peer{Near: m != nil && m.Site == n.cfg.Site,
 			Open: slices.ContainsFunc(n.view.Self.Links, func(l view.Link) bool { return l.Peer == id })}
 	}
 	if n.meta.users == nil {
@@ -142,5 +137,5 @@ func (n *Node) FollowUsers(changed func()) { n.users.Changed = changed }
 // EditUsers is users.Spreader.Edit.
 func (n *Node) EditUsers(now time.Duration, edits []users.Edit, done func(saved bool)) (int, error) {
 	n.role.Stir()
-	return n.users.Edit(now, n.clock.Now(now), n.Level().Mesh >= level.OwnPasswords.Level, edits, done)
+	return n.users.Edit(now, n.clock.Now(now), edits, done)
 }

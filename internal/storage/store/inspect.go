@@ -216,7 +216,7 @@ func (i *Inspection) judge() {
 			onDisk[e.loser.Version()] = e
 		}
 	}
-	losers := i.listing.Without(i.horizon).LosersOf(entries, i.store.listsAt(), func(base frontier.Dot) bool { return i.pileOf(base) == n })
+	losers := i.listing.Without(i.horizon).LosersOf(entries, func(base frontier.Dot) bool { return i.pileOf(base) == n })
 	if i.piles[n], i.judged, i.work = nil, n+1, i.work+len(pile); i.part.Count {
 		if i.Count += len(losers); i.counters != nil {
 			*i.counters = append(*i.counters, slices.DeleteFunc(losers, func(l record.Sibling) bool { return !l.IsCounter() })...)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -136,9 +135,7 @@ func (i *Inspection) underHead(row []byte, snapshot int) {
 		state = i.store.states.stateIn(snapshot, key)
 	}
 	head := i.store.headOf(key, state)
-	if i.store.listsAt() < level.Listings.Level {
-		head.MixesEnds = head.MixesEnds || head.Type == record.TypeString
-	} else if head.Strands(t, head.Unaged(t, i.State, i.horizon)) {
+	if head.Strands(t, head.Unaged(t, i.State, i.horizon)) {
 		head = *head.WithoutStrays()
 	}
 	for _, loser := range head.Lost(t, head.Unaged(t, i.State, i.horizon)) {

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -28,7 +27,6 @@ type Store struct {
 	marks       marks
 	collections collections
 	rowsAhead   atomic.Pointer[RowsAhead]
-	meshLevel   atomic.Uint32
 	shownRows   ShownRows
 	batches     record.Coder // memory for the entries that Apply is reading
 	image       imageReader
@@ -37,15 +35,8 @@ type Store struct {
 
 // New returns an empty store.
 func New() *Store {
-	s := &Store{mu: newStripedLock(), states: states{seed: maphash.MakeSeed()}}
-	s.ListAt(level.This.Reads)
-	return s
+	return &Store{mu: newStripedLock(), states: states{seed: maphash.MakeSeed()}}
 }
-
-// ListAt has s list conflicts as every node of a mesh with this feature level does. It changes nothing that s keeps.
-func (s *Store) ListAt(mesh level.Level) { s.meshLevel.Store(uint32(mesh)) }
-
-func (s *Store) listsAt() level.Level { return level.Level(s.meshLevel.Load()) }
 
 // Get appends the value of key to dst. If there is none, it returns dst and false.
 func (s *Store) Get(dst, key []byte) (value []byte, ok bool) {

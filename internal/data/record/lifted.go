@@ -19,8 +19,6 @@ type Late struct {
 	Until   int64             // their keys' versions from before this are lifted
 }
 
-const endOfLog = 1 << 56
-
 func (l Late) join(m Late) Late { return Late{l.Records.Union(m.Records), max(l.Until, m.Until)} }
 
 // Covers reports whether l says all that m does.

@@ -48,7 +48,7 @@ const (
 	End        // a value, if its deadline has come. Any write of its key would do that first
 	Uncount    // the increments that islands have run under one ID, but for one; see twins.go
 	Free       // a marker, if the Floor allows
-	RaiseFloor // by the Floor in Value
+	RaiseFloor // by the Floor in Value, or add to the Absences that stand in for it while nodes are away
 
 	Append   // Value, to the key's. The result's Number is the new length
 	SetRange // likewise, from the offset Delta

@@ -170,3 +170,11 @@ func (r *Reader) Bytes() []byte { return r.Take(r.Count()) }
 
 // Text reads length-prefixed bytes as a string.
 func (r *Reader) Text() string { return string(r.Bytes()) }
+
+// AppendTexts appends a list of strings, for Reader.Texts.
+func AppendTexts(b []byte, texts []string) []byte {
+	return AppendList(b, texts, func(text string, b []byte) []byte { return AppendBytes(b, text) })
+}
+
+// Texts reads what AppendTexts wrote.
+func (r *Reader) Texts() []string { return ReadList(r, (*Reader).Text) }

@@ -13,6 +13,15 @@ func (s *sequencer) free(st *step) record.Result {
 	return record.Result{}
 }
 
+func (s *sequencer) raiseFloor(st *step) record.Result {
+	if record.TopicOf(st.op.Key) != record.OfAbsences {
+		return s.logNote(record.OfFloor, st)
+	}
+	noting := *st
+	noting.op.Value = s.store.Absences().Note(&st.op, s.builder.Next())
+	return s.logNote(record.OfAbsences, &noting)
+}
+
 // freedSince is for a key with no sibling. The store still has its marker if the batch that frees it is unsaved.
 func (s *sequencer) freedSince(key, version []byte) bool {
 	gone, _ := s.store.State(key).Gone()

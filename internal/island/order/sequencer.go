@@ -341,7 +341,7 @@ func (s *sequencer) run(st *step) record.Result {
 	case record.Prune:
 		return s.logNote(record.OfHorizon, st)
 	case record.RaiseFloor:
-		return s.logNote(record.OfFloor, st)
+		return s.raiseFloor(st)
 	case record.Free:
 		return s.free(st)
 	case record.Uncount:

@@ -1,5 +1,5 @@
-// Package reclaim is a host's part in freeing the markers of deleted keys. It raises the
-// mesh's floor in rounds, and has the markers under it freed. docs/merging.md has the rule.
+// Package reclaim finds out what no node can bring back. A host raises the mesh's floor in rounds, and has the markers
+// under it freed. It also learns which lives may go, even while nodes are away. docs/merging.md has the rules.
 package reclaim
 
 import (
@@ -31,8 +31,13 @@ type Node interface {
 	Store() *store.Store
 	Held() frontier.Frontier
 	MeshTime(now time.Duration) int64
-	// Nodes counts the known nodes, and says whether all are in the island.
-	Nodes() (known int, all bool)
+	// Log is the one that the host writes.
+	Log() frontier.Origin
+	// Census lists the nodes in the island, and the others that may bring writes.
+	Census() (here, away []string)
+	// Vouched and Vouches are those of retry.Roll and of the host's own Contacts.
+	Vouched() map[string]frontier.Frontier
+	Vouches(claimed []string) bool
 	// Call asks every node for its part in Cleared.
 	Call()
 	// Cleared reports whether each known node holds some records, and the host all that the node had by then.
@@ -58,6 +63,7 @@ type Reclaimer struct {
 	inBurst   bool
 
 	round
+	lives
 	lookAt, callAt time.Duration
 	raising        bool
 	pass           pass
@@ -75,6 +81,7 @@ func (r *Reclaimer) Step(now time.Duration) (next time.Duration) {
 	if now >= r.lookAt && !r.raising {
 		r.lookAt = now + lookGap
 		r.stepRound(now)
+		r.reviewHolders()
 	}
 	if ops := r.pass.next(now, r.Store()); len(ops) > 0 {
 		r.Write(now+writeLimit, ops, func() { r.pass.open, r.owed = false, roundsToDrop })
@@ -103,11 +110,15 @@ func (r *Reclaimer) stepRound(now time.Duration) {
 
 // call starts a round if one is wanted, and repeats the call of one that has not ended.
 func (r *Reclaimer) call(now time.Duration, floor *record.Floor) {
-	known, all := r.Nodes()
-	if r.callAt = now + roundGap + time.Duration(known)*roundGapPerNode; r.Eager {
-		r.callAt = now + eagerGap
+	here, away := r.Census()
+	gap := roundGap + time.Duration(len(here)+len(away))*roundGapPerNode
+	if r.Eager {
+		gap = eagerGap
 	}
-	if !all {
+	if r.callAt = now + gap; r.wantsRound() {
+		r.Call()
+	}
+	if r.noteAbsences(now, away, gap); len(away) > 0 {
 		r.pass.rate = 0 // no round will say whether the links have room
 		return
 	}

@@ -41,6 +41,10 @@ type Node interface {
 	Census() (known []string, missing, unaccounted int)
 	// Fingerprint is equal on two nodes only if they know of the same nodes and folders.
 	Fingerprint() uint64
+	// Claimed lists the nodes that the host takes to lack some records, and Vouches
+	// reports whether this one has met none of them; see record.Absences.
+	Claimed() []string
+	Vouches(claimed []string) bool
 }
 
 // A Roll is one node's part in roll calls: it calls, passes on and answers.
@@ -68,6 +72,9 @@ type ending struct {
 type round struct {
 	number uint64
 	holds  frontier.Frontier
+	// Only a round for freeing asks the nodes to vouch, since the list can be long.
+	frees   bool
+	claimed []string
 }
 
 // calling is what only a host uses. It lasts for one epoch.
@@ -80,7 +87,8 @@ type calling struct {
 	rounds            []round // oldest first
 	// cleared is, for each node, what the host held at the last round for which it had nothing new.
 	cleared   map[string]frontier.Frontier
-	clearedIn map[string]uint64 // the number of that round
+	clearedIn map[string]uint64            // the number of that round
+	vouched   map[string]frontier.Frontier // like cleared, for the rounds in which the node has vouched
 	ended     map[epoch.Tag]ending
 	floor     epoch.Epoch // the highest of the nodes that have answered
 }
@@ -101,7 +109,8 @@ func (r *Roll) StoodBy(next frontier.Dot, discarded frontier.Frontier) {
 func (r *Roll) Follow(o *epoch.Opening, inView func(id string) bool) {
 	last := r.opening
 	r.opening, r.heard, r.owed, r.retold = o, 0, nil, 0
-	r.calling = calling{cleared: map[string]frontier.Frontier{}, clearedIn: map[string]uint64{}, ended: map[epoch.Tag]ending{}}
+	r.calling = calling{cleared: map[string]frontier.Frontier{}, clearedIn: map[string]uint64{},
+		vouched: map[string]frontier.Frontier{}, ended: map[epoch.Tag]ending{}}
 	r.early = !last.Epoch.None() && last.Epoch.Host != r.id && !inView(last.Standby) || slices.ContainsFunc(o.Parents, func(p epoch.Parent) bool {
 		_, sealed := o.MarksOf(p.Epoch)
 		return !sealed && !p.Epoch.None()
@@ -120,10 +129,12 @@ func (r *Roll) Step(now time.Duration, proved bool) {
 		r.called, r.callUntil = false, now+callFor
 	}
 	if (now < r.callUntil || r.once) && now >= r.callAt {
-		r.once = false
 		known, _, _ := r.node.Census()
 		r.callAt = now + callGap + time.Duration(len(known))*callGapPerNode
-		next := round{r.heard + 1, r.node.Held()}
+		next := round{number: r.heard + 1, holds: r.node.Held(), frees: r.once}
+		if r.once {
+			r.once, next.claimed = false, r.node.Claimed()
+		}
 		r.rounds = append(r.rounds[max(0, len(r.rounds)-maxRounds+1):], next)
 		r.hear(next, "")
 	}
@@ -139,6 +150,7 @@ func (r *Roll) hear(call round, from string) {
 		r.owed = &call
 	}
 	msg := call.holds.Append(wire.AppendUint(r.opening.Epoch.Tag().Message(wire.KindRoll), call.number))
+	msg = wire.AppendTexts(wire.AppendBool(msg, call.frees), call.claimed)
 	for _, peer := range r.node.Neighbours() {
 		if peer != from {
 			r.node.Send(peer, link.Write, slices.Clone(msg))
@@ -148,7 +160,7 @@ func (r *Roll) hear(call round, from string) {
 
 // OnCall handles a call from a neighbour.
 func (r *Roll) OnCall(peer string, in *wire.Reader) error {
-	tag, call := epoch.ReadTag(in), round{in.Uint(), frontier.Read(in)}
+	tag, call := epoch.ReadTag(in), round{in.Uint(), frontier.Read(in), in.Bool(), in.Texts()}
 	if in.Done() == nil && tag == r.opening.Epoch.Tag() && call.number > r.heard {
 		r.hear(call, peer)
 	}
@@ -158,6 +170,7 @@ func (r *Roll) OnCall(peer string, in *wire.Reader) error {
 func (r *Roll) encodeAnswer(call round) []byte {
 	b := wire.AppendUint(wire.AppendBytes(r.opening.Epoch.Tag().Message(wire.KindPresent), r.id), call.number)
 	b = wire.AppendFixed(r.node.Position().Minus(call.holds).Minus(r.opening.Own()).Append(b), r.node.Fingerprint())
+	b = wire.AppendBool(b, call.frees && r.node.Vouches(call.claimed))
 	return wire.AppendList(r.Floor.Append(b), r.endings, func(e ending, b []byte) []byte {
 		return e.records.Append(e.epoch.Append(b))
 	})
@@ -165,7 +178,8 @@ func (r *Roll) encodeAnswer(call round) []byte {
 
 // OnAnswer handles an answer that has come up the tree.
 func (r *Roll) OnAnswer(in *wire.Reader) error {
-	tag, id, number, beyond, directory, floor := epoch.ReadTag(in), in.Text(), in.Uint(), frontier.Read(in), in.Fixed(), epoch.Read(in)
+	tag, id, number, beyond, directory := epoch.ReadTag(in), in.Text(), in.Uint(), frontier.Read(in), in.Fixed()
+	vouches, floor := in.Bool(), epoch.Read(in)
 	endings := wire.ReadList(in, func(in *wire.Reader) ending { return ending{epoch.Read(in), frontier.Read(in)} })
 	if in.Done() != nil || tag != r.opening.Epoch.Tag() || len(r.rounds) == 0 {
 		return in.Err()
@@ -180,12 +194,18 @@ func (r *Roll) OnAnswer(in *wire.Reader) error {
 	i := slices.IndexFunc(r.rounds, func(call round) bool { return call.number == number })
 	if i >= 0 && r.node.Held().Covers(beyond) && directory == r.node.Fingerprint() {
 		r.cleared[id], r.clearedIn[id] = r.rounds[i].holds, number
+		if vouches {
+			r.vouched[id] = r.rounds[i].holds
+		}
 	}
 	return nil
 }
 
-// CallOnce has one more round go out.
+// CallOnce has one more round go out, in which the nodes vouch.
 func (r *Roll) CallOnce() { r.once = true }
+
+// Vouched has what each node held when it last vouched, with nothing that the host lacked. Do not keep or change it.
+func (r *Roll) Vouched() map[string]frontier.Frontier { return r.vouched }
 
 // Cleared reports whether every known node has answered a call that named some records, with nothing that the host lacked.
 func (r *Roll) Cleared(records frontier.Frontier) bool {

@@ -101,33 +101,25 @@ func (n *Node) caughtUpFor(c *Carry) bool {
 func (n *Node) CarryOut(now time.Duration) *Carry {
 	c := n.beginCarry(now)
 	var packed *carry.Outgoing
-	packing, packings := false, 0
 	pack := func() {
-		had, lapses := n.replica.Held(), n.carryWord.lapses
-		packing, packings = true, packings+1
+		had := n.replica.Held()
+		n.contacts.BeginFile()
 		n.replica.BuildParcel(nil, func(now time.Duration, p replica.Parcel) {
-			if !p.Gives.Covers(had) {
+			if n.contacts.EndFile(); !p.Gives.Covers(had) {
 				c.Err = errCarryNoBuild
 				return
 			}
-			if packing = false; packings == maxPackings || !n.carryWordLapsed(now, lapses) {
-				// Only now, so that it names every node, user and level that the records rest on.
-				packed = carry.NewOutgoing(n.cfg.Secret, n.env.Rand, carry.Manifest{Level: n.Level().Mesh, Node: n.cfg.ID, Site: n.cfg.Site, MeshTime: n.clock.Now(now),
-					Levels: n.levels.Export(), Directory: n.mesh.ExportDirectory(), Users: n.Users(), TokenNames: n.tokenNames.drawn, StoreBytes: n.replica.Store().Stats().Bytes}, p)
-			}
-			n.oweCarryWord(now)
+			// Only now, so that it names every node, user and level that the records rest on.
+			packed = carry.NewOutgoing(n.cfg.Secret, n.env.Rand, carry.Manifest{Level: n.Level().Mesh, Node: n.cfg.ID, Site: n.cfg.Site, MeshTime: n.clock.Now(now),
+				Levels: n.levels.Export(), Directory: n.mesh.ExportDirectory(), Users: n.Users(), TokenNames: n.tokenNames.drawn, StoreBytes: n.replica.Store().Stats().Bytes}, p)
 		})
 	}
 	c.advance = func(now time.Duration) error {
-		switch {
-		case c.Step == carry.CatchingUp:
-			n.beginPacking(now, c)
-		case packing:
-			n.renewCarryWord(now)
-		case n.awaitsCarryWord():
-		case packed == nil:
-			pack()
-		default:
+		if c.Step == carry.CatchingUp {
+			if n.beginPacking(now, c); c.Step == carry.Packing {
+				pack()
+			}
+		} else if packed != nil && !slices.ContainsFunc(n.awaited(), func(id string) bool { return !n.mayMeet(id) }) { // a file may reach any node
 			c.File = packed
 			c.enter(now, carry.Reading)
 		}
@@ -145,5 +137,4 @@ func (n *Node) beginPacking(now time.Duration, c *Carry) {
 		c.Warning = "this node is alone or still catching up, so the file may lack some of its island's writes"
 	}
 	c.enter(now, carry.Packing)
-	n.oweCarryWord(now)
 }

@@ -15,6 +15,12 @@ import (
 type handler struct{ *Node }
 
 func (n handler) LinkUp(now time.Duration, peer string) {
+	if !n.holdsLink(peer) {
+		n.useLink(now, peer)
+	}
+}
+
+func (n *Node) useLink(now time.Duration, peer string) {
 	n.users.LinkUp(peer)
 	n.levels.LinkUp(peer)
 	n.tellTokenNames(peer)
@@ -24,6 +30,9 @@ func (n handler) LinkUp(now time.Duration, peer string) {
 }
 
 func (n handler) LinkDown(now time.Duration, peer string) {
+	if n.contacts.linkDown(peer) {
+		return
+	}
 	n.mesh.LinkDown(now, peer)
 	n.users.LinkDown(peer)
 	n.seeking.droppedAt = now
@@ -58,7 +67,9 @@ func (n handler) Refused(now time.Duration, by netip.AddrPort, cause error) {
 }
 
 func (n handler) Message(now time.Duration, peer string, _ link.Class, msg []byte) {
-	n.closeIfUnreadable(now, peer, n.dispatch(now, peer, msg))
+	if !n.contacts.holds(peer, msg) {
+		n.closeIfUnreadable(now, peer, n.dispatch(now, peer, msg))
+	}
 }
 
 func (n *Node) closeIfUnreadable(now time.Duration, peer string, err error) {

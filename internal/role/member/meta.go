@@ -55,6 +55,7 @@ type meta struct {
 
 	bystanders []string          // see stock.Holder
 	handedOn   frontier.Frontier // see present.Position
+	unmet      []string          // see reclaim.Contacts
 	tokenNames secret.Names
 
 	ran        time.Duration // in all its runs
@@ -75,7 +76,7 @@ func (m meta) encode() []byte {
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
 	b = cmp.Or(m.users, new(users.Table)).Append(wire.AppendBytes(b, []byte(m.level)))
-	stocks := len(m.bystanders)+len(m.handedOn)+len(m.tokenNames) > 0
+	stocks := len(m.bystanders)+len(m.handedOn)+len(m.tokenNames)+len(m.unmet) > 0
 	clocks := m.lead.lostTo != 0 || len(m.settings) > 0 || stocks
 	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 || clocks {
 		b = m.upgrade.Append(b)
@@ -86,8 +87,8 @@ func (m meta) encode() []byte {
 	if stocks {
 		b = wire.AppendList(m.handedOn.Append(b), m.bystanders, func(id string, b []byte) []byte { return wire.AppendBytes(b, id) })
 	}
-	if len(m.tokenNames) > 0 {
-		b = m.tokenNames.Append(b)
+	if len(m.tokenNames)+len(m.unmet) > 0 {
+		b = wire.AppendTexts(m.tokenNames.Append(b), m.unmet)
 	}
 	return b
 }
@@ -152,6 +153,9 @@ func parseMeta(data []byte) (meta, error) {
 	if version > 7 && r.Len() > 0 {
 		m.tokenNames = secret.ReadNames(r)
 	}
+	if version > 7 && r.Len() > 0 {
+		m.unmet = r.Texts()
+	}
 	if err := r.Done(); err != nil {
 		return meta{}, fmt.Errorf("the node's saved state: %w", err)
 	}
@@ -165,7 +169,7 @@ func (n *Node) metaOfCopy(data []byte) []byte {
 	if err != nil || len(m.peers) == 0 || data[0] != metaVersion {
 		return data
 	}
-	m.peers, m.bystanders = view.PeersOfCopy(m.peers, n.cfg.ID, n.rand.Uint64()), nil
+	m.peers, m.bystanders, m.unmet = view.PeersOfCopy(m.peers, n.cfg.ID, n.rand.Uint64()), nil, nil
 	return m.encode()
 }
 
@@ -244,6 +248,8 @@ func (n *Node) saveMeta(now time.Duration) {
 	m.bystanders, changed = n.holder.Bystanders, changed || n.holder.InUse() && n.holder.AwaitsDisk() && !slices.Equal(n.holder.Bystanders, n.meta.bystanders)
 	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
 	m.tokenNames, changed = n.tokenNames.drawn, changed || len(n.tokenNames.drawn) != len(n.meta.tokenNames)
+	n.awaited() // a write-off and the doubt that it brings are saved together
+	m.unmet, changed = n.contacts.Unmet(), changed || !slices.Equal(n.contacts.Unmet(), n.meta.unmet)
 	if !changed && now < n.metaCheckAt {
 		return
 	}
@@ -274,10 +280,12 @@ func (n *Node) saveMeta(now time.Duration) {
 		m.milestones = slices.Clone(n.ageing.milestones)
 		m.peers, n.peerChanges = n.mesh.SavePeers()
 		m.level, n.levels.saved = n.levels.Save()
+		unmet := n.meta.unmet
 		n.meta = m
 		n.publishNames()
 		n.replica.SaveMeta(m.encode())
 		n.noteNames()
+		n.noteUnmet(unmet)
 		n.noteLevelSaved()
 	}
 }

@@ -119,7 +119,7 @@ type Node struct {
 	mergeLog   mergeLog
 	carries    []*Carry
 	meeting    meeting
-	carryWord  carryWord
+	contacts   contacts
 	refusal    refusal // the last of a link
 	tokenNames tokenNames
 
@@ -213,6 +213,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	if err := n.wireLevel(now); err != nil {
 		return nil, err
 	}
+	n.resumeContacts()
 	n.wireUsers()
 	n.tokenNames.drawn = n.meta.tokenNames
 	n.publishTokenNames()

@@ -37,18 +37,15 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 
 // whyMarkersWait ends a full store's refusal, if many of its keys are deleted ones that cannot be freed. Deleting more would not help.
 func (n *Node) whyMarkersWait() string {
-	stats, r := n.replica.Store().Stats(), &n.room
+	stats := n.replica.Store().Stats()
 	if stats.Tombstones <= stats.Keys/4 {
 		return ""
 	}
-	if r.absentFrom != n.view || r.absentAt != n.mesh.PeerChanges() {
-		r.absentFrom, r.absentAt = n.view, n.mesh.PeerChanges()
-		r.absent = slices.DeleteFunc(append(n.mesh.Known(), n.mesh.MayReturn()...), func(id string) bool { return n.view.Member(id) != nil })
-	}
-	if len(r.absent) == 0 {
+	_, away := n.census()
+	if len(away) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("; %d deleted keys keep their room until these nodes are back, or forgotten with --lost: %s", stats.Tombstones, level.Some(r.absent))
+	return fmt.Sprintf("; %d deleted keys keep their room until these nodes are back, or forgotten with --lost: %s", stats.Tombstones, level.Some(away))
 }
 
 // reclaiming is a host, in one epoch, as its Reclaimer sees it.
@@ -67,9 +64,11 @@ func (r reclaiming) Cleared(records frontier.Frontier) bool {
 	return r.n.roll.Cleared(records) && len(r.n.mesh.MayReturn()) == 0
 }
 
-func (r reclaiming) Nodes() (known int, all bool) {
-	return len(r.n.view.Members) + r.n.view.Absent, r.n.view.Absent == 0 && len(r.n.mesh.MayReturn()) == 0
-}
+func (r reclaiming) Log() frontier.Origin                  { return r.host.Opening.Start.Origin }
+func (r reclaiming) Vouched() map[string]frontier.Frontier { return r.n.roll.Vouched() }
+func (r reclaiming) Vouches(claimed []string) bool         { return r.n.vouches(claimed) }
+
+func (r reclaiming) Census() (here, away []string) { return r.n.census() }
 
 func (r reclaiming) Write(deadline time.Duration, ops []record.Op, done func()) {
 	r.n.front.Write(r.n.steppedAt, &order.Request{Ops: ops, Deadline: deadline, Done: func(order.Outcome) { done() }})

@@ -109,6 +109,10 @@ func (n present) Position() frontier.Frontier {
 	return n.member.Position().Union(n.meta.handedOn.Minus(n.barrier.Lost()).Minus(n.barrier.Void()))
 }
 
+func (n present) Claimed() []string { return n.replica.Store().Absences().Claimed() }
+
+func (n present) Vouches(claimed []string) bool { return n.vouches(claimed) }
+
 func (n present) Fingerprint() uint64 { return n.mesh.Fingerprint() }
 
 func (n present) Census() (known []string, missing, unaccounted int) {

@@ -6,7 +6,6 @@ import (
 	"atoll/internal/island/merge"
 	"atoll/internal/island/order"
 	"atoll/internal/island/room"
-	"atoll/internal/mesh/view"
 )
 
 // roominess is where the node stands with its memory and disk.
@@ -15,10 +14,6 @@ type roominess struct {
 	outgrown bool   // the node must keep no copy
 	refusal  string // why the store may not grow
 	tight    atomic.Bool
-
-	absent     []string // see whyMarkersWait
-	absentFrom *view.View
-	absentAt   uint64 // the mesh's PeerChanges
 }
 
 // Measured tells the node how much memory and disk it has. Until then it assumes that they are enough.

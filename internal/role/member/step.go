@@ -25,6 +25,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	if next, ok := n.stepAsLeaf(now); ok {
 		return next
 	}
+	n.stepContacts(now)
 	n.stepNewcomers(now)
 	dueAt := n.stepElection(now)
 	n.stepLevel(now)
@@ -37,7 +38,6 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepReturns(now)
 	n.stepLenders(now)
 	n.stepCarries(now)
-	n.stepCarryWord(now)
 	n.stepOffsite(now)
 	n.sentTo = n.sourceAt(now)
 	next = n.front.Step(now, n.sentTo, n.hopeless.Load())

@@ -26,6 +26,7 @@ type history struct {
 	receipts   receipts
 	dropped    dropped
 	floors     floors
+	absences   absences
 	survivors  survivors
 }
 

@@ -109,6 +109,8 @@ func (h *history) addNote(topic record.Topic, key []byte, note *record.Sibling, 
 		h.raiseHorizon(note)
 	case record.OfFloor:
 		h.floors.add(note)
+	case record.OfAbsences:
+		h.absences.add(note)
 	case record.OfSurvivors:
 		h.survivors.add(note)
 	case record.OfFreed:
@@ -175,6 +177,7 @@ func (s *Store) ExportNotes(have frontier.Frontier, emit func(chunk []byte) erro
 	h := &s.history
 	h.horizon.export(&x)
 	h.floors.export(&x)
+	h.absences.export(&x)
 	if note, needed := h.dropped.note(have); needed {
 		x.addNote(record.OfDropped, note)
 	}

@@ -38,6 +38,7 @@ type states struct {
 	past  past
 
 	deadlines deadlines
+	idle      idleKeys
 
 	members     rowSet // the rows that are members of collections. No listing has them
 	liveMembers int    // their part of live

@@ -1,0 +1,148 @@
+package member
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/island/reclaim"
+	"atoll/internal/mesh/view"
+)
+
+// contacts keeps a node's word that it has not met some absent nodes true, even across a crash.
+// So a link with one of them is not used until the disk no longer has that word.
+type contacts struct {
+	*reclaim.Contacts
+	droppedIn map[string]uint64 // the first version of the meta file that lacks each such node
+	waiting   []waitingLink
+
+	awaited    []string // see Node.awaited
+	awaitedAt  uint64   // the mesh's PeerChanges
+	here, away []string // the same nodes, as that view splits them
+	splitBy    *view.View
+}
+
+type waitingLink struct {
+	peer     string
+	messages [][]byte
+}
+
+func (c *contacts) find(peer string) int {
+	return slices.IndexFunc(c.waiting, func(l waitingLink) bool { return l.peer == peer })
+}
+
+// resumeContacts does not trust a damaged folder's word.
+func (n *Node) resumeContacts() {
+	unmet := n.meta.unmet
+	if n.replica.Damaged() {
+		unmet = nil
+	}
+	n.contacts = contacts{Contacts: reclaim.NewContacts(n.cfg.ID, unmet), droppedIn: map[string]uint64{}}
+	n.awaited()
+}
+
+// noteUnmet follows each save of the meta file. before is what the last had.
+func (n *Node) noteUnmet(before []string) {
+	version, _ := n.replica.MetaVersions()
+	for _, id := range before {
+		if _, stays := slices.BinarySearch(n.meta.unmet, id); !stays {
+			n.contacts.droppedIn[id] = version
+		}
+	}
+}
+
+// mayMeet does not wait for a broken disk, which would keep the node out of its island.
+func (n *Node) mayMeet(peer string) bool {
+	_, saved := n.replica.MetaVersions()
+	_, unmet := slices.BinarySearch(n.meta.unmet, peer)
+	return !unmet && n.contacts.droppedIn[peer] <= saved || !n.replica.Healthy()
+}
+
+// holdsLink is told of a new link, and reports whether that must wait.
+func (n *Node) holdsLink(peer string) bool {
+	if n.contacts.Meet(peer); n.mayMeet(peer) {
+		return false
+	}
+	n.contacts.waiting = append(n.contacts.waiting, waitingLink{peer: peer})
+	n.role.Stir()
+	return true
+}
+
+// holds keeps a message of a link that waits.
+func (c *contacts) holds(peer string, msg []byte) bool {
+	i := c.find(peer)
+	if i >= 0 {
+		c.waiting[i].messages = append(c.waiting[i].messages, bytes.Clone(msg))
+	}
+	return i >= 0
+}
+
+// linkDown reports whether the link was still waiting.
+func (c *contacts) linkDown(peer string) bool {
+	i := c.find(peer)
+	if c.Part(peer); i >= 0 {
+		c.waiting = slices.Delete(c.waiting, i, i+1)
+	}
+	return i >= 0
+}
+
+// awaited lists, in order, the nodes that may bring writes. One that is written off may have met any other.
+func (n *Node) awaited() []string {
+	if c := &n.contacts; c.awaited == nil || c.awaitedAt != n.mesh.PeerChanges() {
+		before := c.awaited
+		c.awaited, c.awaitedAt = append(n.mesh.Known(), n.mesh.MayReturn()...), n.mesh.PeerChanges()
+		slices.Sort(c.awaited)
+		c.splitBy = nil
+		if slices.ContainsFunc(before, func(id string) bool { _, stays := slices.BinarySearch(c.awaited, id); return !stays }) {
+			c.Doubt()
+		}
+	}
+	return n.contacts.awaited
+}
+
+// census splits those into the members of the island and the rest. Do not change the lists.
+func (n *Node) census() (here, away []string) {
+	c := &n.contacts
+	if awaited := n.awaited(); c.splitBy != n.view {
+		c.splitBy, c.here, c.away = n.view, nil, nil
+		for _, id := range awaited {
+			if n.view.Member(id) != nil {
+				c.here = append(c.here, id)
+			} else {
+				c.away = append(c.away, id)
+			}
+		}
+	}
+	return c.here, c.away
+}
+
+// vouches is that of reclaim.Contacts.
+func (n *Node) vouches(claimed []string) bool {
+	n.awaited()
+	return n.contacts.Vouches(claimed)
+}
+
+func (n *Node) stepContacts(now time.Duration) {
+	c := &n.contacts
+	for {
+		i := slices.IndexFunc(c.waiting, func(l waitingLink) bool { return n.mayMeet(l.peer) })
+		if i < 0 {
+			break
+		}
+		l := c.waiting[i]
+		c.waiting = slices.Delete(c.waiting, i, i+1)
+		n.useLink(now, l.peer)
+		var err error
+		for ; len(l.messages) > 0 && err == nil; l.messages = l.messages[1:] {
+			err = n.dispatch(now, l.peer, l.messages[0])
+		}
+		n.closeIfUnreadable(now, l.peer, err)
+	}
+	if op, done := c.Report(); done != nil {
+		n.front.Write(now, &order.Request{Ops: []record.Op{op}, Deadline: now + expireEvery, Done: func(o order.Outcome) {
+			done(o.Fate == order.Saved && o.Results[0].Status == record.Applied)
+		}})
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 )
@@ -17,6 +18,7 @@ import (
 type Index struct {
 	byName  btree.Map[string, float64]
 	byScore *btree.BTreeG[scored] // nil unless it is a sorted set's, or has a stream's entries
+	lives   *lives                // nil until Follow adds a member
 	bytes   int64
 }
 
@@ -38,16 +40,28 @@ func (x *Index) Len() int { return x.byName.Len() }
 // Bytes is about the memory that x takes.
 func (x *Index) Bytes() int64 {
 	if x.byScore != nil {
-		return x.bytes + entryBytes*int64(x.Len())
+		return x.bytes + x.lives.bytes() + entryBytes*int64(x.Len())
 	}
-	return x.bytes
+	return x.bytes + x.lives.bytes()
 }
 
-// Follow adds, moves or removes a member, by the value of its row.
-func (x *Index) Follow(t record.Type, name, value []byte, exists bool) {
+// Follow adds, moves or removes a member, by the value of its row and the births of its cells.
+func (x *Index) Follow(t record.Type, name, value []byte, exists bool, births ...frontier.Dot) {
 	if !exists {
 		x.Remove(name)
-	} else if t == record.TypeSortedSet {
+		return
+	}
+	size := x.Len()
+	if x.put(t, name, value); x.lives == nil {
+		x.lives = new(lives)
+	} else if x.Len() == size {
+		x.lives.remove(name)
+	}
+	x.lives.add(name, births)
+}
+
+func (x *Index) put(t record.Type, name, value []byte) {
+	if t == record.TypeSortedSet {
 		score, _ := record.ParseScore(value)
 		x.place(string(name), score)
 	} else if score, isEntry := stream.RunOf(t, name); isEntry {
@@ -89,12 +103,15 @@ func (x *Index) Remove(name []byte) {
 		if x.bytes -= int64(entryBytes + len(name)); x.byScore != nil {
 			x.byScore.Delete(scored{score, string(name)})
 		}
+		if x.lives != nil {
+			x.lives.remove(name)
+		}
 	}
 }
 
 // Take moves the names of other to x, which must have no scores. It takes time for the smaller of the two.
 func (x *Index) Take(other *Index) {
-	if other.byScore = nil; other.Len() > x.Len() {
+	if other.byScore, other.lives = nil, nil; other.Len() > x.Len() {
 		*x, *other = *other, *x
 	}
 	for name := range other.From("") {
@@ -105,7 +122,7 @@ func (x *Index) Take(other *Index) {
 
 // Clone takes constant time. It may run beside readers of x, but not beside another Clone.
 func (x *Index) Clone() *Index {
-	clone := &Index{byName: *x.byName.Copy(), bytes: x.bytes}
+	clone := &Index{byName: *x.byName.Copy(), lives: x.lives.clone(), bytes: x.bytes}
 	if x.byScore != nil {
 		clone.byScore = x.byScore.Copy()
 	}

@@ -78,20 +78,20 @@ func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
 	var count uint64
 	b := &s.base
 	if _, err := fmt.Sscanf(version, "%x-%x-%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &count); err != nil {
-		_, _ = fmt.Sscanf(version, "%x-%x-%x.%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &b.era, &count) // it is compared below
+		_, _ = fmt.Sscanf(version, "%x-%x-%x.%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &b.branch, &count) // it is compared below
 	}
 	s.Stamp = max(s.Stamp, b.stamp) // a listed time is earlier if its mesh's clock has been set back
 	ok = b.dot.Origin != 0 && b.dot.Seq > 0 && b.dot.Seq <= math.MaxInt64
 	if count == 0 {
 		s.Dot, b.value, b.exists = b.dot, op.Value, !deleted
-		ok = ok && s.Stamp == b.stamp && b.era == 0
+		ok = ok && s.Stamp == b.stamp && b.branch == 0
 	} else {
 		sum, isNumber := parseWide(op.Value)
 		s.Dot, s.tallies = dot, []tally{{origin: standInOrigin, count: count, sum: sum}}
-		ok = (ok || b.compare(&base{era: b.era}) == 0) && b.era >= 0 && isNumber && count < math.MaxInt64
+		ok = (ok || b.compare(&base{branch: b.branch}) == 0) && b.branch >= 0 && isNumber && count < math.MaxInt64
 	}
 	// Older backups give a counter's rank as its version.
-	return s, ok && r.Done() == nil && b.stamp >= 0 && op.Delta >= 0 && s.Stamp <= lastStamp && (version == s.version() || version == s.rank())
+	return s, ok && r.Done() == nil && b.stamp >= 0 && op.Delta >= 0 && s.Stamp <= lastStamp && (version == s.version() || version == s.versionWithoutTotal())
 }
 
 func parseWide(text []byte) (wide, bool) {
@@ -117,7 +117,7 @@ func (s State) Adopt(op Op, archived []Sibling, w Write) (next State, hidden []S
 		next = State{context: []frontier.Dot{w.Dot}}
 	}
 	if loser, ok := op.loser(w.Dot); ok {
-		loser = loser.losing(&base{dot: w.Dot, stamp: w.Stamp}, adopted)
+		loser = loser.losing(w.rank(), adopted)
 		listed := func(archived []Sibling) bool {
 			return slices.ContainsFunc(next.losers(archived), func(g Sibling) bool {
 				return g.sameVersion(&loser) || !loser.foreign() && g.base.compare(&loser.base) == 0
@@ -138,7 +138,7 @@ func (s State) outgrew(loser *Sibling, archived []Sibling) bool {
 		return false
 	}
 	neverSet := func(a Sibling) bool {
-		return a.base.id() == (baseID{era: loser.base.era}) && len(a.tallies) > 0 && a.tallies[0].origin != standInOrigin
+		return a.base.id() == (baseID{branch: loser.base.branch}) && len(a.tallies) > 0 && a.tallies[0].origin != standInOrigin
 	}
 	count := loser.increments()
 	byItsNode := slices.DeleteFunc(slices.Concat(s.siblings, archived), func(a Sibling) bool { return !neverSet(a) || a.dismisses() || a.Writer != loser.Writer })

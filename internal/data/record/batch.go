@@ -168,7 +168,6 @@ func (b Batch) walk(c *Coder, yield func(Entry) bool) error {
 			r.Fail()
 		}
 		e := Entry{Dot: c.Own, Key: r.Take(int(head >> 1)), State: c.ReadState(r)}
-		e.State.CheckRead(e.Key, r)
 		if !keyFits(e.Key) {
 			r.Fail()
 		}

@@ -2,106 +2,54 @@ package record
 
 import "atoll/internal/data/frontier"
 
-// Increments must add up whether or not their host still had the marker. So those of a key that has long
-// been missing have a blank base, which is a delete at the floor's time. It takes in the increments on
-// any base since the key's last marker, such as one that a host which was behind has chosen in its place.
+// Increments must add up whether or not their host still had the key's marker, and a version must not fall when that is freed.
+// So a count from nothing on a key that has long been missing has a blank base, which ranks at the floor's time.
+// It stands for the last Set or Del that its host may have known of, and adds to whatever is on that.
 //
-// Its dot has an origin that no log has. The seq is the earliest time of such a base × 2, plus
-// 1, plus 1 more if it follows a value that has ended. It then has the era that reborn gives.
+// Its dot has an origin that no log has. The seq is 1 more than its reach: the stamp of that write, or a bound if it was freed.
 const blankOrigin = startOrigin - 1
 
-// strictBlank is added to the seq under a strict floor. That time then holds for bases with an era too.
-const strictBlank = 1 << 55
+func (a *base) isBlank() bool { return a.dot.Origin == blankOrigin }
 
-// goneSince is the earliest stamp of a base that has none of the counts which the marker s has ended.
-func (s *Sibling) goneSince() int64 {
-	if s.life.did(ended) {
-		return s.base.stamp + 1
+// reach is the stamp of the write that a stands for.
+func (a *base) reach() int64 {
+	if a.isBlank() {
+		return int64(a.dot.Seq - 1)
 	}
-	return s.base.stamp
+	return a.stamp
 }
 
-// Gone bounds what a key's markers have ended: the bases before Stamp, but for counts from Era on, on the last of them.
-type Gone struct{ Stamp, Era int64 }
-
-func (g Gone) ends(a *base) bool {
-	return a.stamp < g.Stamp && (a.stamp+1 < g.Stamp || a.era < max(g.Era, 1))
+// baseFor is the base of a count that finds its key missing, where top ranks highest. f may be nil.
+func (f *Floor) baseFor(top *base, freed bool) base {
+	next := top.bare()
+	if top.isText() { // if that is renewed, nothing can add to it
+		next.branch = overText
+	}
+	if f == nil || top.stamp >= f.Times[countsFrom] {
+		return next
+	}
+	reach := top.reach()
+	if freed {
+		reach = f.Times[missingSince]
+	}
+	return base{dot: frontier.Dot{Origin: blankOrigin, Seq: uint64(reach) + 1}, stamp: f.Times[countsFrom]}
 }
 
-// Gone is that of the winner of s, if it is a marker.
-func (s State) Gone() (g Gone, ok bool) {
+// follows reports whether s, which has a blank base, adds to a cell with a lesser one.
+func (s *Sibling) follows(lesser *Sibling) bool {
+	if lesser.base.exists {
+		return !lesser.base.isText() && (lesser.base.stamp == s.base.reach() || s.hadSeen(lesser.base.dot))
+	}
+	return lesser.base.stamp >= s.base.reach()
+}
+
+// GoneSince is the earliest stamp of a base that has none of the counts which the marker s has ended.
+func (s State) GoneSince() (stamp int64, isMarker bool) {
 	winner := s.winner()
-	if g.Stamp = winner.goneSince(); winner.base.era != 0 {
-		g.Era = winner.base.era + 1
+	if stamp = winner.base.stamp; winner.life.isMarked() {
+		stamp++
 	}
-	return g, s.Written() && !winner.exists()
-}
-
-// blank is the blank base that follows s.
-func (f *Floor) blank(s *Sibling) base {
-	reach := f.Times[missingSince]
-	if s != &neverWritten {
-		reach = s.goneSince()
-	}
-	seq := uint64(reach)*2 + 1
-	if f.Strict && reach > 0 {
-		seq += strictBlank
-	}
-	return base{dot: frontier.Dot{Origin: blankOrigin, Seq: seq}, stamp: f.Times[countsFrom]}
-}
-
-// baseFor is the sibling that an increment of s builds on. f may be nil.
-func (f *Floor) baseFor(s *Sibling) *Sibling {
-	if s.exists() {
-		return s
-	}
-	if s.base.kind != TypeString {
-		return s.reborn()
-	}
-	if f == nil {
-		f = NoFloor
-	}
-	since, reach := f.Times[countsFrom], f.Times[missingSince]
-	blank := f.blank(s)
-	switch {
-	case !s.life.did(ended) && s.Stamp >= since:
-		return s
-	case !s.life.did(ended):
-	case s.Stamp >= reach: // a blank base would take in another island's increments of the value that has ended
-		return s.reborn()
-	default:
-		blank.dot.Seq, blank.era = blank.dot.Seq+1, s.reborn().base.era
-	}
-	return &Sibling{base: blank}
-}
-
-// cannotFree reports whether s is an expiry's marker that no island can have freed, however old its value. Another
-// host's floor may be ahead of f, but has a record of this log only if its own host, which has f, has put it there.
-func (f *Floor) cannotFree(s *Sibling, log frontier.Origin) bool {
-	return f != nil && s.life.did(ended) && s.Dot.Origin == log && f.whole() && !f.Records.Has(s.Dot)
-}
-
-// absorbs reports whether the increments on a lesser base count on a.
-func (a *base) absorbs(lesser *base) bool {
-	seq := int64(a.dot.Seq &^ strictBlank)
-	switch {
-	case a.stamp < lesser.stamp && a.pin != nil: // only its pin has made it the greater
-		return lesser.absorbs(a)
-	case a.dot.Origin != blankOrigin || lesser.exists:
-		return false
-	case lesser.era != 0: // it may go on from the very value that has ended, and so be one before that time
-		return lesser.era >= a.era && (a.dot.Seq < strictBlank || lesser.stamp >= (seq-1)/2-(seq-1)%2)
-	case lesser.dot == a.dot && lesser.stamp == a.stamp: // it has ended
-		return false
-	}
-	return lesser.stamp >= (seq-1)/2
-}
-
-// absorb folds in a group on a base that its own absorbs.
-func (s *Sibling) absorb(lesser *Sibling) {
-	own := s.base
-	s.fold(lesser)
-	s.base = own
+	return stamp, s.Written() && !s.exists()
 }
 
 // Since is f for an increment of a key with no sibling, and no freed delete later than freedAt.

@@ -14,7 +14,7 @@ import (
 //
 // For those a counter keeps claims. Each names the SETs that it is about, so no other app's is touched, and
 // repeats the increments from then on. On reading, they count on such a SET if it wins. Text cannot be
-// counted on, so the counter then starts from the value that the app saw, in an era just above the text.
+// counted on, so the counter then starts from the value that the app saw, on a branch just above the text.
 //
 // As with floors, no base below a claim's floor has those increments, and a version never falls:
 // a write that replaces a claim keeps it, has a base at or above its floor, or knows that no such SET is left.
@@ -51,8 +51,6 @@ type Claiming struct {
 	New []NewClaim
 	// Full is set if one that is not routine finds no room. The increment must then be refused.
 	Full bool
-	// Open reports whether such a SET may yet turn up. The other claims go.
-	Open func(Claim) bool
 }
 
 // A NewClaim is not needed beside one of the same SETs whose floor is Enough.
@@ -77,24 +75,23 @@ type share struct {
 }
 
 func compareShares(a, b share) int {
-	return cmp.Or(cmp.Compare(a.Floor, b.Floor), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Author, b.Author), cmp.Compare(a.origin, b.origin))
+	return cmp.Or(compareClaims(a.Claim, b.Claim), cmp.Compare(a.origin, b.origin), cmp.Compare(a.first, b.first))
+}
+
+func compareClaims(a, b Claim) int {
+	return cmp.Or(cmp.Compare(a.Floor, b.Floor), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Author, b.Author))
 }
 
 const (
-	overText    = 1                 // the era of a counter that has taken the place of a text
+	overText    = 1                 // the branch of a counter that has taken the place of a text
 	startOrigin = standInOrigin - 1 // of the tally that has its start
 )
-
-func (a *base) isText() bool {
-	_, isNumber := a.number()
-	return a.exists && !isNumber
-}
 
 // claimed gives the shares that follow an increment of s, which has the dot w.
 func (s *Sibling) claimed(op *Op, w frontier.Dot) (shares []share) {
 	var firsts []share // one of each claim
 	for _, sh := range s.shares {
-		if op.Claiming == nil || op.Claiming.Open(sh.Claim) {
+		if op.Open == nil || sh.Author == parked || op.Open(sh.Claim) {
 			if shares = append(shares, sh); len(firsts) == 0 || firsts[len(firsts)-1].Claim != sh.Claim {
 				firsts = append(firsts, sh)
 			}
@@ -112,8 +109,10 @@ func (s *Sibling) claimed(op *Op, w frontier.Dot) (shares []share) {
 	}
 	for _, of := range firsts {
 		own := share{Claim: of.Claim, start: of.start, origin: w.Origin, first: w.Seq}
-		i, found := slices.BinarySearchFunc(shares, own, compareShares)
-		if !found {
+		i, _ := slices.BinarySearchFunc(shares, own, compareShares)
+		if i > 0 && shares[i-1].Claim == own.Claim && shares[i-1].origin == own.origin {
+			i--
+		} else {
 			shares = slices.Insert(shares, i, own)
 		}
 		shares[i].count++
@@ -123,7 +122,7 @@ func (s *Sibling) claimed(op *Op, w frontier.Dot) (shares []share) {
 }
 
 // gatherShares gives the winner s those of all siblings that may still count. It takes the place of its text if one is about that.
-func (s *Sibling) gatherShares(siblings []Sibling) {
+func (s *Sibling) gatherShares(siblings []*Sibling) {
 	var all []share
 	for i := range siblings {
 		all = append(all, siblings[i].shares...)
@@ -139,11 +138,11 @@ func (s *Sibling) gatherShares(siblings []Sibling) {
 	slices.SortFunc(all, func(a, b share) int { return cmp.Or(compareShares(a, b), cmp.Compare(b.count, a.count)) })
 	s.shares = slices.CompactFunc(all, func(a, b share) bool { return compareShares(a, b) == 0 })
 	if !s.base.isText() || !slices.ContainsFunc(s.shares, func(sh share) bool {
-		return sh.Floor > s.base.overwrites() && (s.owes(sh) || sh.Author == 0 && sh.Node == s.Writer)
+		return s.owes(sh) || sh.Author == 0 && sh.Node == s.Writer
 	}) {
 		return
 	}
-	s.base, s.life = base{dot: s.base.dot, stamp: s.base.stamp, era: overText, author: s.base.author, pin: s.base.pin}, nil
+	s.base = base{dot: s.base.dot, stamp: s.base.stamp, branch: overText, author: s.base.author}
 	var start share // of the claim that has the most increments, and so came first
 	for _, sh := range s.shares {
 		count := uint64(0)
@@ -162,31 +161,31 @@ func (s *Sibling) gatherShares(siblings []Sibling) {
 // owes reports whether a share counts on s. Once a counter has taken the place of a text, all that has a floor above it does.
 func (s *Sibling) owes(sh share) bool {
 	if sh.Author == 0 {
-		return s.base.era == overText
+		return s.base.branch == overText && s.tally(startOrigin, 0).count > 0
 	}
 	return sh.Author.is(s.base.author)
 }
 
-// countShares follows carry. An origin's tallies on s and its shares all end with its last increment, so the longest has them all.
-func (s *Sibling) countShares(siblings []Sibling) {
+// countShares comes after floors have carried their tallies. An origin's tallies on s and its shares all end with its last increment, so the longest has them all.
+func (s *Sibling) countShares(siblings []*Sibling) {
 	for _, sh := range s.shares {
 		if !s.owes(sh) {
 			continue
 		}
 		missing := tally{origin: sh.origin, count: sh.count, sum: sh.sum}
-		var floored uint64
+		var named uint64
 		for _, t := range s.tallies {
-			if t.origin == sh.origin && t.floor != 0 {
-				floored, missing.sum = floored+t.count, missing.sum.minus(t.sum)
+			if t.origin == sh.origin && (t.floor != 0 || t.first != 0) {
+				named, missing.sum = named+t.count, missing.sum.minus(t.sum)
 			}
 		}
-		if sh.count > floored {
-			missing.count -= floored
+		if sh.count > named {
+			missing.count -= named
 			s.tallies = mergeTallies(s.tallies, []tally{missing})
 		}
 		for i := range siblings {
 			if slices.Contains(siblings[i].shares, sh) {
-				s.restOn(&siblings[i])
+				s.restOn(siblings[i])
 			}
 		}
 	}
@@ -248,8 +247,12 @@ func readHalf(r *wire.Reader) Author { return Author(r.Byte()) | Author(r.Byte()
 
 func (d Digest) withShares(shares []share) Digest {
 	for _, sh := range shares {
-		d = d.With(uint64(sh.Node)<<16 | uint64(sh.Author)).With(uint64(sh.Floor)).withWide(sh.start)
+		d = d.withClaim(sh.Claim).withWide(sh.start)
 		d = d.With(uint64(sh.origin)).With(sh.first).With(sh.count).withWide(sh.sum)
 	}
 	return d
+}
+
+func (d Digest) withClaim(c Claim) Digest {
+	return d.With(uint64(c.Node)<<32 | uint64(c.Author)).With(uint64(c.Floor))
 }

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -13,12 +12,14 @@ import (
 // batches, chunks and the store's memory share one compact format:
 //
 //	state   = count, then for each origin in order: dot, and the rest of a sibling unless replaced.
-//	          Siblings that a chore has left come before their origin's last dot, and are counted too
+//	          Siblings that a later record has left come before their origin's last dot, and are counted too
 //	dot     = origin number × 4 + form, seq
 //	sibling = dot, stamp, writer, then by form: set: value; deleted: nothing; any later write: base, tallies
 //	hidden  = optionally a loss: dot with no form, stamp, cause; then a sibling
 //	base    = 0 if never set; else dot, stamp, value if set
-//	tallies = count, then for each: origin number, optionally 0 and a floor, and if that is 0 a window, count, sum in two parts
+//	tallies = count, then for each: origin number, count, a name if the base has no value, sum in two parts.
+//	          One with a floor, or with a name where the base says otherwise, has 0 and its floor before the count, and always a name
+//	name    = first × 2 + (1 if it is born)
 //	value   = 0 for Known; else length + 1, bytes
 //
 // A sibling may be followed by optional parts; see optional.go.
@@ -40,7 +41,7 @@ type Coder struct {
 	siblings []Sibling
 	tallies  []tally
 	lives    []life
-	timers   []timer
+	timers   timers
 	ties     frontier.Frontier
 }
 
@@ -100,9 +101,19 @@ func ReadState(r *wire.Reader) State {
 	return c.ReadState(r)
 }
 
+// left counts the siblings that are not their log's last write of the key.
+func (s State) left() (n int) {
+	for i := range s.siblings {
+		if !slices.Contains(s.context, s.siblings[i].Dot) {
+			n++
+		}
+	}
+	return n
+}
+
 // AppendState appends s.
 func (c *Coder) AppendState(b []byte, s State) []byte {
-	count, masked := uint64(len(s.context)+s.leftByChores()), s.needsMasks()
+	count, masked := uint64(len(s.context)+s.left()), s.needsMasks()
 	if masked {
 		count += withMasks
 	}
@@ -197,12 +208,15 @@ func (c *Coder) appendSibling(b []byte, s *Sibling) []byte {
 	}
 	b = wire.AppendUint(b, uint64(len(s.tallies)))
 	for _, t := range s.tallies {
-		if b = wire.AppendUint(b, c.number(t.origin)); t.floor != 0 {
-			b = wire.AppendInt(append(b, 0), s.Stamp-t.floor)
-		} else if t.window != 0 {
-			b = wire.AppendInt(wire.AppendInt(append(b, 0), s.Stamp), s.Stamp-t.window)
+		b = wire.AppendUint(b, c.number(t.origin))
+		unusual := t.floor != 0 || (t.first == 0) != s.base.exists
+		if unusual {
+			b = wire.AppendInt(append(b, 0), t.floor)
 		}
-		b = t.sum.appendRest(c.appendSum(wire.AppendUint(b, t.count), t.sum.low))
+		if b = wire.AppendUint(b, t.count); unusual || !s.base.exists {
+			b = wire.AppendUint(b, t.first<<1|flag(t.born, 1))
+		}
+		b = t.sum.appendRest(c.appendSum(b, t.sum.low))
 	}
 	return b
 }
@@ -256,25 +270,25 @@ func (c *Coder) readSibling(r *wire.Reader, d frontier.Dot, form uint64) {
 			r.Fail()
 		}
 	}
-	if s.tallies = c.readTallies(r, s.Stamp); len(s.tallies) == 0 && (s.base.dot == d || s.base.dot.Origin == 0) {
+	if s.tallies = c.readTallies(r, !s.base.exists); len(s.tallies) == 0 && (s.base.dot == d || s.base.dot.Origin == 0) {
 		r.Fail()
 	}
 }
 
-func (c *Coder) readTallies(r *wire.Reader, stamp int64) []tally {
+func (c *Coder) readTallies(r *wire.Reader, usuallyNamed bool) []tally {
 	first := len(c.tallies)
 	var last tally
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		t := tally{origin: c.origin(r, r.Uint()), count: r.Uint()}
+		named := usuallyNamed || t.count == 0
 		if t.count == 0 {
-			if t.floor = stamp - r.Int(); t.floor == 0 {
-				t.window = stamp - r.Int()
-			}
-			if t.count = r.Uint(); cmp.Or(t.floor, t.window) <= 0 {
-				r.Fail()
-			}
+			t.floor, t.count = r.Int(), r.Uint()
 		}
-		if t.sum = readWide(c.from(r, sums).Int(), r); t.origin == 0 || compareTallies(t, last) <= 0 || t.count == 0 {
+		if named {
+			name := r.Uint()
+			t.first, t.born = name>>1, name&1 != 0
+		}
+		if t.sum = readWide(c.from(r, sums).Int(), r); t.origin == 0 || compareTallies(t, last) <= 0 || t.count == 0 || t.floor < 0 || t.born && t.first == 0 {
 			r.Fail()
 		}
 		last = t

@@ -63,15 +63,13 @@ func (s State) losers(archived []Sibling) []Sibling {
 			dismissals[a.base.id()] = append(dismissals[a.base.id()], a)
 		}
 	}
-	winner := *s.winner()
-	over := winner.life.did(ended)
-	winner.life = nil
+	winner := s.winner()
 	all := slices.DeleteFunc(slices.Concat(s.Losing(), archived), func(a Sibling) bool {
-		if a.base.kind != TypeString { // its rows are listed in its place
+		if a.isOpaque() { // from a disk format before 8. Its rows are listed in its place
 			return true
 		}
 		if a.loss.cause == adopted { // its stamp is another clock's, and may be later than the key's
-			return !over && a.sameVersion(&winner)
+			return !winner.life.isMarked() && !s.showsHead() && a.sameVersion(winner)
 		}
 		if !s.Written() && !s.IsZero() { // its marker was freed before this loser was archived
 			return a.dismisses()
@@ -82,7 +80,7 @@ func (s State) losers(archived []Sibling) []Sibling {
 		// In the middle of a merge, history may arrive before the write that beat it. Once that has come, a DEL of its collection may hide it.
 		order := a.base.compare(&winner.base)
 		hiddenSince := s.hasSeen(a.loss.dot) && (order > 0 || winner.lacksCountsOf(&a))
-		return a.dismisses() || order >= 0 && !hiddenSince && !winner.cameBackWithout(&a)
+		return a.dismisses() || order >= 0 && !hiddenSince
 	})
 	return slices.DeleteFunc(groupWithStandIns(all), func(g Sibling) bool { return g.dismissed(dismissals[g.base.id()]) })
 }
@@ -113,7 +111,7 @@ func (s State) Dismiss(archived []Sibling, version string, w Write) (c Conflict,
 		if g.version() == version {
 			w.Stamp = max(w.Stamp, g.Stamp)
 			tallies := append(slices.Clip(g.tallies), tally{origin: dismissalOrigin, count: g.increments() + 1})
-			return g.conflict(), Sibling{Write: w, base: base{dot: g.base.dot, stamp: g.base.stamp, era: g.base.era}, tallies: tallies}, true
+			return g.conflict(), Sibling{Write: w, base: g.base.bare(), tallies: tallies}, true
 		}
 	}
 	return Conflict{}, Sibling{}, false

@@ -12,17 +12,25 @@ import (
 type Count struct {
 	Key    []byte
 	amount wide
-	base   uint32          // see base.digest
-	floor  int64           // of its tally
-	nth    uint64          // that tally's count, with this increment; 0 unless the note is ranked
-	name   frontier.Origin // of that tally, or 0 if it is the run's log; see second_tally.go
+	tally  uint32          // which of its log's tallies has them; see Sibling.nameOf
+	floor  int64           // of that tally
+	nth    uint64          // its count, with the last of them; 0 unless the note is ranked
+	name   frontier.Origin // 0, unless the note is from a disk format before 8: that tally's origin, if it was not the run's log
 	gap    uint64          // how many entries lie between the last increment and the note
 	moves  []move          // of a stock, in place of amount
 }
 
 func digestOfDot(d frontier.Dot) Digest { return Digest(d.Origin).With(0).With(d.Seq) }
 
-func (a *base) digest() uint32 { return uint32(digestOfDot(a.dot).With(uint64(a.era))) }
+func (a *base) digest() uint32 { return uint32(digestOfDot(a.dot).With(uint64(a.branch))) }
+
+// nameOf tells a tally of s from all others that its log has begun on the key.
+func (s *Sibling) nameOf(t tally) uint32 {
+	if t.first == 0 {
+		return s.base.digest()
+	}
+	return uint32(t.first)
+}
 
 // Counting gathers the Counts of a command as it runs.
 type Counting struct {
@@ -32,19 +40,17 @@ type Counting struct {
 	since  int64          // see Note
 }
 
-// Add takes an increment, the state that it has left, and the seq of its entry.
-func (c *Counting) Add(op *Op, after State, seq uint64) {
-	w := after.winner()
-	count := Count{Key: op.Key, amount: op.amount(), base: w.base.digest(), floor: w.floorFor(0)}
-	name := op.tallyName(w.Dot.Origin, w.tallies)
-	if count.nth, c.since = w.tally(name, count.floor).count, max(c.since, w.base.overwrites()); name != w.Dot.Origin {
-		count.name = name
-	}
+// Add takes an increment, the state that it has left, and the dot of its entry.
+func (c *Counting) Add(op *Op, after State, dot frontier.Dot) {
+	w := &after.siblings[slices.IndexFunc(after.siblings, func(a Sibling) bool { return a.Dot == dot })]
+	t := w.tally(dot.Origin, w.floorFor(0))
+	count := Count{Key: op.Key, amount: op.amount(), tally: w.nameOf(t), floor: t.floor, nth: t.count}
+	c.since = max(c.since, w.base.stamp)
 	i := c.of(op.Key)
-	if c.counts[i].base == count.base { // else the command has replaced the earlier ones
+	if c.counts[i].tally == count.tally { // else the command has replaced the earlier ones
 		count.amount = count.amount.plus(c.counts[i].amount)
 	}
-	c.counts[i], c.seqs[i] = count, seq
+	c.counts[i], c.seqs[i] = count, dot.Seq
 }
 
 // of finds a key's Count, or adds an empty one.
@@ -63,32 +69,32 @@ func (c *Counting) of(key []byte) int {
 	return i
 }
 
-// Into completes the note at seq. Only a mesh at feature level 2 may have ranked ones.
-func (c *Counting) Into(n *Note, seq uint64, ranked bool) {
+// Into completes the note at seq.
+func (c *Counting) Into(n *Note, seq uint64) {
 	for i := range c.counts {
 		c.counts[i].gap = seq - 1 - c.seqs[i]
 	}
 	if areShort(c.counts) {
 		c.counts[0].Key = nil
 	}
-	n.Counts, n.ranked, n.since = c.counts, ranked && len(c.counts) > 0, c.since
+	n.Counts, n.ranked, n.since = c.counts, len(c.counts) > 0, c.since
 }
 
 // areShort reports whether counts is one whole increment, just before its note. That leaves its key out of the feed; see nameCounter.
 func areShort(counts []Count) bool {
-	return len(counts) == 1 && counts[0].gap == 0 && counts[0].base != stockDigest && counts[0].amount == wide{low: counts[0].amount.low}
+	return len(counts) == 1 && counts[0].gap == 0 && counts[0].tally != stockDigest && counts[0].amount == wide{low: counts[0].amount.low}
 }
 
 func (c Count) appendShort(b []byte) []byte {
-	return wire.AppendBytes(wire.AppendInt(wire.AppendUint(wire.AppendInt(b, c.amount.low), uint64(c.base)), c.floor), c.Key)
+	return wire.AppendBytes(wire.AppendInt(wire.AppendUint(wire.AppendInt(b, c.amount.low), uint64(c.tally)), c.floor), c.Key)
 }
 
 func readShortCount(r *wire.Reader) Count {
-	return Count{amount: wide{low: r.Int()}, base: uint32(r.Uint()), floor: r.Int(), Key: r.Bytes()}
+	return Count{amount: wide{low: r.Int()}, tally: uint32(r.Uint()), floor: r.Int(), Key: r.Bytes()}
 }
 
 func (c Count) append(b []byte) []byte {
-	if b = wire.AppendUint(c.amount.appendRest(c.appendShort(b)), c.gap); c.base == stockDigest {
+	if b = wire.AppendUint(c.amount.appendRest(c.appendShort(b)), c.gap); c.tally == stockDigest {
 		b = wire.AppendList(b, c.moves, move.append)
 	}
 	return b
@@ -96,7 +102,7 @@ func (c Count) append(b []byte) []byte {
 
 func readCount(r *wire.Reader) Count {
 	c := readShortCount(r)
-	if c.amount, c.gap = readWide(c.amount.low, r), r.Uint(); c.base == stockDigest {
+	if c.amount, c.gap = readWide(c.amount.low, r), r.Uint(); c.tally == stockDigest {
 		c.moves = wire.ReadList(r, readMove)
 	}
 	return c

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
+
+	"atoll/internal/data/frontier"
 )
 
 // A Digest is a hash that is the same on every node, however a state is stored
@@ -18,6 +20,8 @@ func (d Digest) With(v uint64) Digest {
 	hi, lo := bits.Mul64(uint64(d)^v^0xd6e8feb86659fd93, 0x9e3779b97f4a7c15)
 	return Digest(hi ^ lo)
 }
+
+func (d Digest) withDot(dot frontier.Dot) Digest { return d.With(uint64(dot.Origin)).With(dot.Seq) }
 
 // WithState is d followed by all of s.
 func (d Digest) WithState(s State) Digest {
@@ -43,11 +47,8 @@ func (d Digest) WithSibling(s *Sibling) Digest {
 		d = d.With(uint64(s.base.dot.Origin)).With(s.base.dot.Seq).With(uint64(s.base.stamp))
 	}
 	for _, t := range s.tallies {
-		if t.floor != 0 { // so that digests from before there were floors stand
-			d = d.With(uint64(t.floor))
-		}
-		if t.window != 0 {
-			d = d.With(uint64(t.window))
+		if t.floor != 0 || t.first != 0 {
+			d = d.With(uint64(t.floor)).With(t.first)
 		}
 		d = d.With(uint64(t.origin)).With(t.count).withWide(t.sum)
 	}

@@ -50,21 +50,26 @@ func (e Event) Type() (t Type) {
 func (e Event) Removes() bool { return e == WasDeleted || e == WasExpired }
 
 // SetTimed reports whether the write that gave s its value also gave it a deadline, which is a second event.
-func (s State) SetTimed() bool { return s.winner().life.did(wroteTimed) }
+func (s State) SetTimed() bool {
+	if s.showsHead() {
+		return s.headView().timed
+	}
+	winner := s.winner()
+	return winner.exists() && winner.life.did(wroteTimed)
+}
 
 // Event tells how s came by its value.
 func (s State) Event() Event {
+	if s.showsHead() {
+		return s.headView().event
+	}
 	switch winner := s.winner(); {
-	case winner.life.did(ended):
+	case winner.life.isMarked(), winner.life.did(expired):
 		return WasExpired
-	case winner.base.empty:
-		return WasDeleted
 	case winner.life.did(retimed) && winner.deadline() != 0:
 		return WasTimed
 	case winner.life.did(retimed):
 		return WasPersisted
-	case winner.base.kind != TypeString:
-		return winner.base.extent().event
 	case len(winner.tallies) > 0:
 		return WasIncremented
 	case winner.base.exists:
@@ -73,10 +78,10 @@ func (s State) Event() Event {
 	return WasDeleted
 }
 
-// Forked reports whether s has concurrent writes. If not, all its conflicts are archived.
-func (s State) Forked() bool { return len(s.siblings) > 1 }
-
 // Trims reports whether e takes a part of a stream away.
 func (e Event) Trims() bool {
 	return e == EntryRemoved || e == StreamTrimmed || e == GroupRemoved || e == ConsumerRemoved
 }
+
+// adds reports whether e is sure to leave a member.
+func (e Event) adds() bool { return e >= FieldSet && e != WasDeleted.In(e.Type()) }

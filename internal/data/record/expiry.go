@@ -8,8 +8,8 @@ import (
 	"atoll/internal/data/wire"
 )
 
-// No read consults a clock. A value is there until a host logs its end, which is a write on
-// the value's own base. So it loses to a new base and to a longer deadline, and beats nothing.
+// No read consults a clock. A value is there until a host logs that its deadline has passed. That record
+// only marks the cells of its life. So it loses to a new base and to a longer deadline, and beats nothing.
 
 // A Clock is a host's reading of the time that deadlines go by.
 type Clock struct {
@@ -19,13 +19,12 @@ type Clock struct {
 	Setting   uint16 // differs between two clocks unless only boot clocks have moved one to the other
 	// A deadline before Sure that was read from another setting may not really have passed.
 	Sure int64
-	// Revives says that the mesh's feature level lets a collection that ends now come back whole; see revival.go.
-	Revives bool
-	// Unseen is as in an Op, for the key that ends. Those rows become conflicts, since their island may not know of the deadline.
-	Unseen *frontier.Frontier
 }
 
 func (c Clock) stampOf(deadline int64) int64 { return deadline + c.Corrected + c.SetBack }
+
+// leaptOver reports whether a timer may have come due only by a leap of the clock.
+func (c Clock) leaptOver(t timer) bool { return t.setting != c.Setting && t.deadline < c.Sure }
 
 // Timing is what a Set or an Expire does to its key's deadline.
 type Timing uint8
@@ -57,7 +56,7 @@ func (t Timing) Rule() Timing { return t &^ timingConds }
 // On readies op for Apply on a host whose clock reads c.
 func (op *Op) On(c Clock) {
 	rule := op.Timing.Rule()
-	if rule == After {
+	if op.now = c.Now; rule == After {
 		op.Delta = c.Now + min(op.Delta, math.MaxInt64-c.Now)
 	} else if rule == AtMeshTime {
 		op.Delta -= max(c.Corrected, op.Delta-math.MaxInt64)
@@ -73,21 +72,38 @@ func (op *Op) On(c Clock) {
 	op.Timing = op.Timing&timingConds | rule
 }
 
-// Deadline is when the value of s is to end, as a Clock's Now, or 0 if it has no value or no deadline.
+// Deadline is when the last of the value of s is to end, as a Clock's Now, or 0 if it has no value or no deadline.
 func (s State) Deadline() int64 {
-	for i := range s.siblings {
-		if s.siblings[i].life != nil {
-			return s.winner().deadline()
-		}
+	if s.showsHead() {
+		return s.headView().deadline
 	}
-	return 0
-}
-
-func (s *Sibling) deadline() int64 {
-	if s.life.did(ended) || s.base.empty {
+	if !s.mayBeTimed() {
 		return 0
 	}
-	return s.life.longest().deadline
+	return s.winner().deadline()
+}
+
+// Due is the next deadline that a host must log, or 0. It is before Deadline if values that were begun apart have yet to be fused.
+func (s State) Due() (due int64) {
+	if s.mayBeTimed() {
+		v := s.view()
+		due = v.due()
+	}
+	if s.HasHead() {
+		if ofHead := s.headView().due; due == 0 || Due(ofHead, due) {
+			due = ofHead
+		}
+	}
+	return due
+}
+
+func (s State) mayBeTimed() bool {
+	for i := range s.siblings {
+		if s.siblings[i].life != nil || s.siblings[i].isOpaque() && s.Forked() { // a head's pin can give a deadline
+			return true
+		}
+	}
+	return false
 }
 
 // Due reports whether a deadline has come, if there is one.
@@ -104,95 +120,50 @@ func (op *Op) retimes(deadline int64) bool {
 	return (op.Timing&IfLater == 0 || deadline != 0 && op.Delta > deadline) && (op.Timing&IfSooner == 0 || deadline == 0 || op.Delta < deadline)
 }
 
-// firstLife is that of the base which op puts in the place of s.
-func (s *Sibling) firstLife(op *Op, w Write) *life {
-	switch rule := op.Timing.Rule(); {
-	case rule == At:
-		return newLife(wroteTimed, timer{origin: w.Dot.Origin, deadline: op.Delta, setting: op.setting})
-	case rule == passed:
-		return newLife(ended, timer{origin: w.Dot.Origin, deadline: max(w.Stamp, 1), setAt: op.dateOfTimer(s, w)})
-	case rule == KeepDeadline && s.deadline() != 0:
-		kept := s.life.longest()
-		kept.origin, kept.changes = w.Dot.Origin, 0
-		return newLife(wrote, kept)
+// End is the record at dot that marks the cells of s whose deadline has come. The result shares no memory with s.
+// ok is false if there is none. It leaves a collection to Head.Ended.
+func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling, ok bool) {
+	v := s.view()
+	if !Due(v.due(), c.Now) {
+		return s, nil, false
 	}
-	return nil
+	if v.cells == nil {
+		v = s.fullView()
+	}
+	siblings := slices.Clone(s.siblings)
+	for i := range v.lives {
+		l := &v.lives[i]
+		if l.ended || !Due(l.timer.deadline, c.Now) {
+			continue
+		}
+		var shown []Sibling
+		for cell := range v.cellsOf(l) {
+			if cell.shows() {
+				shown = append(shown, *cell.Sibling)
+			}
+		}
+		if len(shown) == 0 {
+			continue
+		}
+		// The value is a conflict if it may have ended early, or if an island that did not know the deadline wrote it afterwards.
+		if c.leaptOver(l.timer) || slices.ContainsFunc(shown, func(a Sibling) bool { return a.wrotePast(l.timer.deadline, c) }) {
+			for _, a := range group(shown) {
+				hidden = append(hidden, a.Clone().lapsed(rank{c.stampOf(c.Now), dot}, l.births[0]))
+			}
+		}
+		for cell := range v.cellsOf(l) {
+			at := slices.IndexFunc(siblings, func(a Sibling) bool { return a.Dot == cell.Dot })
+			if cell.beaten && !cell.base.aged && !cell.isHusk() { // it shares the life by increments that a floor has carried
+				hidden = append(hidden, cell.Clone().losing(v.victor(), outranked))
+			}
+			siblings[at] = cell.marked(l.timer.deadline, dot)
+		}
+	}
+	return s.with(dot, siblings...), hidden, true
 }
 
-// retimed is s with the deadline of op. It still names the value's writer.
-func (s *Sibling) retimed(op *Op, w Write) Sibling {
-	own := timer{origin: w.Dot.Origin, deadline: forever, setAt: op.dateOfTimer(s, w)}
-	if op.Timing.Rule() == At {
-		own.deadline, own.setting = op.Delta, op.setting
-	}
-	next := *s
-	next.Dot, next.Stamp, next.life = w.Dot, w.Stamp, s.life.changed(own, retimed)
-	next.pinDeadline(op.pinFloor(), op.ValueFloor, op.doubter())
-	return next
-}
-
-// reborn is the base on which counting goes on once s has ended. Islands that have
-// ended the same deadline derive the same one, so their new counts add up.
-func (s *Sibling) reborn() *Sibling {
-	next := base{dot: s.base.dot, stamp: s.base.stamp, era: max(s.base.era+1, overText+1, s.life.longest().deadline)}
-	if next.raisePin(s.base.pinned().rank, 0); s.base.pinned().counter != 0 {
-		next.joinPin(pin{counter: s.base.pin.counter, by: s.base.pin.by})
-	}
-	born := &Sibling{base: next, tallies: mergeTallies(s.floored(&next), nil), ties: s.ties, shares: s.shares}
-	born.unpark()
-	return born
-}
-
-// End is the record at dot that ends the value of s, which must be Due. The result shares no memory with s.
-// The marker keeps its tallies, which count again if another island has kept the value.
-func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
-	winner := s.winner()
-	own := winner.life.longest()
-	leaptOver := own.setting != c.Setting && own.deadline < c.Sure
-	early := leaptOver || s.countedPast(winner, c.stampOf(own.deadline)) || s.Forked() && (s.endedEarly(own.deadline) || s.endsLastingCount(winner))
-	if hidden = s.Losing(); early {
-		hidden = append(hidden, winner.losing(&base{dot: dot, stamp: c.stampOf(c.Now)}, lapsed))
-	}
-	own.origin = dot.Origin
-	marker := winner.ending(own)
-	marker.Dot, marker.Stamp, marker.ties = dot, s.Stamp(), s.TiesAt(dot, false)
-	if marker.base.kind != TypeString {
-		marker.base.endHead(c, early)
-	}
-	s.touch(&marker, false)
-	if s.passOn(&marker, nil); marker.base.kind != TypeString && c.Revives { // see chore.go
-		hidden = slices.DeleteFunc(hidden, func(a Sibling) bool { return a.base.kind == TypeString })
-		return s.leaving(dot, append(s.beatenSiblings(), marker)...), hidden
-	}
-	return State{mergeContexts(nil, s.context, []frontier.Dot{dot}), []Sibling{marker.Clone()}}, hidden
-}
-
-// ending is s once its value has ended.
-func (s *Sibling) ending(own timer) Sibling {
-	marker := *s
-	marker.life = s.life.changed(own, ended)
-	if _, isNumber := marker.base.number(); isNumber { // see carry, which must take the same increments as before
-		marker.base.exists = false
-	}
-	if marker.base.kind == TypeString {
-		marker.base.value = nil
-	}
-	return marker
-}
-
-// countedPast reports whether an island that knew nothing of the winner's deadline wrote the value after it.
-// Every sibling that has not lost is part of that value, whatever its base.
-func (s State) countedPast(winner *Sibling, stamp int64) bool {
-	return s.Forked() && slices.ContainsFunc(s.without(s.Losing()).siblings, func(a Sibling) bool {
-		return a.Stamp > stamp && a.exists() && a.deadline() != winner.deadline()
-	})
-}
-
-// endsLastingCount reports whether a count that began after an expiry, with no deadline, ends by that of an earlier one which was added to it.
-func (s State) endsLastingCount(winner *Sibling) bool {
-	own := slices.DeleteFunc(slices.Clone(s.siblings), func(a Sibling) bool { return a.base.compare(&winner.base) != 0 })
-	return winner.base.kind == TypeString && winner.base.spent != nil && len(own) > 0 &&
-		!slices.ContainsFunc(own, func(a Sibling) bool { return !a.exists() || a.deadline() != 0 })
+func (s *Sibling) wrotePast(deadline int64, c Clock) bool {
+	return s.Stamp >= c.stampOf(deadline) && s.timer().deadline != deadline
 }
 
 // EndOps asks a host to end as many of some keys as fit in a request, if their deadlines have come by its clock.
@@ -210,8 +181,10 @@ func EndOps(keys [][]byte) (ops []Op) {
 func (s State) TimedBy() (setting uint16) {
 	if s.Deadline() == 0 {
 		return 0
+	} else if s.showsHead() {
+		return s.headView().setting
 	}
-	return s.winner().life.longest().setting
+	return s.winner().timer().setting
 }
 
 // HastenOp brings a key's deadline forward by some milliseconds, unless the key has got another.

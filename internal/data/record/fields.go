@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
@@ -29,6 +30,19 @@ func (c *Coder) ReadDot(r *wire.Reader) frontier.Dot {
 		r.Fail()
 	}
 	return d
+}
+
+// appendDots takes sorted ones, at least one.
+func (c *Coder) appendDots(b []byte, dots []frontier.Dot) []byte {
+	return wire.AppendList(b, dots, func(d frontier.Dot, b []byte) []byte { return c.AppendDot(b, d) })
+}
+
+func (c *Coder) readDots(r *wire.Reader) []frontier.Dot {
+	dots := wire.ReadList(r, c.ReadDot)
+	if len(dots) == 0 || !slices.IsSortedFunc(dots, CompareDots) {
+		r.Fail()
+	}
+	return dots
 }
 
 func (c *Coder) appendDot(b []byte, d frontier.Dot, form uint64) []byte {
@@ -157,7 +171,7 @@ func (c *Coder) readValue(r *wire.Reader, into *base, form uint64) {
 		return
 	}
 	into.value, into.exists = c.Known, true
-	if n := c.from(r, valueLengths).Uint(); n > MaxShelfBytes+1 && !c.hidden || n > maxNoteBytes+1 {
+	if n := c.from(r, valueLengths).Uint(); n > MaxValueBytes+1 && !c.hidden || n > maxNoteBytes+1 {
 		r.Fail()
 	} else if n > 0 {
 		into.value = c.from(r, values).Take(int(n - 1))

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"math"
 	"slices"
 )
@@ -25,51 +24,65 @@ func (s *Sibling) floorFor(doubt int64) (floor int64) {
 	return floor
 }
 
-// carry adds those of a loser's increments that came after the base of s. For text, see claim.go.
-func (s *Sibling) carry(loser *Sibling) {
-	if s.base.isText() {
-		return
-	}
-	if after := loser.floored(&s.base); after != nil {
-		s.tallies = mergeTallies(s.tallies, after)
-		if s.restOn(loser); s.life.deletes() {
-			s.life = nil
-		}
-	}
-}
-
-// floored lists the tallies of s that go along to a later base. Those that have ended with their era go to the
-// next one too, since they may yet count on another. There each has an opposite, which is named after it.
-func (s *Sibling) floored(to *base) (after []tally) {
+// flooredAbove lists the tallies of s that go along to a base with this stamp.
+func (s *Sibling) flooredAbove(stamp int64) (after []tally) {
 	for _, t := range s.tallies {
-		if t.floor <= to.stamp {
-			continue
-		}
-		if after = append(after, t); to.dot == s.base.dot {
-			after = append(after, tally{origin: originNamed(Digest(t.origin).With(1).With(uint64(t.floor))), count: t.count, sum: wide{}.minus(t.sum)})
+		if t.floor > stamp {
+			after = append(after, t)
 		}
 	}
 	return after
 }
 
+// followsDoubt reports whether s has increments that may count on another base.
+func (s *Sibling) followsDoubt() bool { return s.floorFor(0) != 0 || len(s.shares) > 0 }
+
+// countAfterDoubts adds those of the losers' increments that came after the winner's base. For text, see claim.go.
+func (v *view) countAfterDoubts() {
+	var givers []*Sibling
+	for i := range v.cells {
+		if c := &v.cells[i]; c.followsDoubt() && (c.beaten || c.runs()) {
+			givers = append(givers, c.Sibling)
+		}
+	}
+	if givers == nil {
+		return
+	}
+	winner := v.winner
+	winner.gatherShares(givers)
+	for i := 0; i < len(givers) && !winner.base.isText(); i++ {
+		if after := slices.DeleteFunc(givers[i].flooredAbove(winner.base.stamp), v.hasExpired); len(after) > 0 {
+			winner.tallies = mergeTallies(winner.tallies, after)
+			winner.restOn(givers[i])
+		}
+	}
+	winner.countShares(givers)
+}
+
+// hasExpired reports whether a tally was carried to the winner's base, and has ended with an earlier life there.
+func (v *view) hasExpired(t tally) bool {
+	return slices.ContainsFunc(v.cells, func(c cell) bool {
+		_, has := slices.BinarySearchFunc(c.tallies, t, compareTallies)
+		return has && !c.beaten && !c.runs()
+	})
+}
+
 // restOn follows the taking of a loser's increments.
 func (s *Sibling) restOn(loser *Sibling) {
 	s.ties = s.ties.Union(loser.ties)
-	if cmp.Or(cmp.Compare(loser.Stamp, s.Stamp), CompareDots(loser.Dot, s.Dot)) > 0 {
+	if loser.rank().compare(s.rank()) > 0 {
 		s.Write = loser.Write
 	}
 }
 
 // parked is the author of a share that stands for a tally with a floor. A text has no tallies, yet a
-// write that only moves or reaches its deadline must keep those of its losers, which may count on another base.
+// write that only moves its deadline must keep those of its losers, which may count on another base.
 const parked Author = math.MaxUint16
 
-func park(shares []share, siblings []Sibling) []share {
-	for i := range siblings {
-		for _, t := range siblings[i].tallies {
-			if t.floor != 0 {
-				shares = append(shares, share{Claim: Claim{Author: parked, Floor: t.floor}, origin: t.origin, first: 1, count: t.count, sum: t.sum})
-			}
+func park(shares []share, cells []*Sibling) []share {
+	for _, c := range cells {
+		for _, t := range c.flooredAbove(0) {
+			shares = append(shares, share{Claim: Claim{Author: parked, Floor: t.floor}, origin: t.origin, first: max(t.first, 1), count: t.count, sum: t.sum})
 		}
 	}
 	return shares
@@ -82,7 +95,7 @@ func (s *Sibling) unpark() {
 	}
 	s.shares = slices.DeleteFunc(slices.Clone(s.shares), func(sh share) bool {
 		if sh.Author == parked {
-			s.tallies = mergeTallies(s.tallies, []tally{{origin: sh.origin, floor: sh.Floor, count: sh.count, sum: sh.sum}})
+			s.tallies = mergeTallies(s.tallies, []tally{{origin: sh.origin, first: sh.first, floor: sh.Floor, count: sh.count, sum: sh.sum}})
 		}
 		return sh.Author == parked
 	})

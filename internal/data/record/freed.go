@@ -144,25 +144,20 @@ func (f *Floor) Stamps(s State) Stamps {
 
 // LeastStamp is the earliest that a write to a key in this state may have.
 func (f *Floor) LeastStamp(s State) int64 {
-	if f.Latest() == 0 || s.winner().exists() {
+	if f.Latest() == 0 || s.exists() {
 		return 0
 	}
 	return f.Latest() + 1
 }
 
-func (s *Sibling) exists() bool {
-	return !s.life.did(ended) && (s.base.exists && !s.base.empty || len(s.tallies) > 0)
-}
-
 // Shows reports whether s has a value or a loser.
 func (s State) Shows() bool {
-	top := s.simpleTop()
-	return top != nil && top.exists() || s.winner().exists() || len(s.Losing()) > 0
+	return s.exists() || len(s.Losing()) > 0
 }
 
 // Frees reports whether s is a marker that no write can meet any more, and that has no loser.
 func (f *Floor) Frees(s State) bool {
-	return s.Written() && s.Stamp() < f.FreesBefore() && !s.Shows() && f.holdsPast(s)
+	return s.Written() && s.Stamp() < f.FreesBefore() && !s.Shows() && !s.HasLives() && f.holdsPast(s)
 }
 
 // Replaces reports whether s says nothing that f does not.

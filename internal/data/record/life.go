@@ -8,27 +8,24 @@ import (
 	"atoll/internal/data/wire"
 )
 
-// A life is what has become of a base's deadline. Most siblings have none. It is never changed in place.
+// Each period in which a string exists is a life. It is named by its birth: the dot of a Set, or of the first
+// increment that found the key missing. Cells that share a birth share their timers, and end together.
 //
-// Its timers merge as a state's writes do: each origin's form a chain, and a change replaces all that
-// it has seen. Of those that are left, the longest counts. An increment changes no timer,
-// so it never undoes another island's deadline.
+// A write replaces only the lives that run, and fuses those that it shows. The cells of an ended life stay beside it,
+// and count again if another island has renewed that life. They go once no island can; see Gone.
+
+// A life is what a cell knows of its own. It is never changed in place.
 type life struct {
-	timers []timer // sorted by origin
-	last   deed    // of the sibling's own write
+	births []frontier.Dot // sorted; nil if they are those that its base and tallies imply
+	timers timers
+	pins   pins
+	step   uint64 // 0, or above that of every cell that its write had seen; see version.go
+	lift   int64  // 0, or the stamp of its version, if that is above its base's
+	last   deed   // of the cell's own write
+	end    end
 }
 
-// A timer is one origin's last word on a deadline.
-type timer struct {
-	origin   frontier.Origin
-	changes  uint64 // 0 for the deadline that the base was set with
-	deadline int64  // or one of the two below
-	setting  uint16 // of the clock that it was read from
-	setAt    int64  // the stamp of the Expire that gave it, from feature level 2; or else 0
-}
-
-// As unsigned numbers these are the least and the greatest deadline.
-const replaced, forever = 0, -1
+var noLife life
 
 type deed byte
 
@@ -36,186 +33,212 @@ const (
 	wrote      deed = iota // a value
 	wroteTimed             // and a deadline with it
 	retimed                // only the deadline
-	ended                  // and so the sibling has no value
+	expired                // a deadline that had passed, which deletes the key
 )
+
+// An end is a host's mark on a cell. It says only that a deadline has passed, and so beats no renewal.
+// It is the one part of a sibling that changes under the same dot. So whatever replaces the cell takes the mark along.
+type end struct {
+	marks    uint64       // how often the cell has been marked. A join keeps the last mark
+	notice   frontier.Dot // the record that made this one
+	deadline int64        // of the cell's life, or archived
+}
+
+// archived is the deadline of a cell that has gone to the history, and stays only to keep the version from falling.
+const archived = forever
+
+func (l *life) isMarked() bool   { return l != nil && l.end.marks != 0 }
+func (l *life) isArchived() bool { return l != nil && l.end.deadline == archived }
+func (l *life) did(d deed) bool  { return l != nil && l.last == d }
+
+// orNone lets a caller read the fields of a life that may be nil.
+func (l *life) orNone() *life { return cmp.Or(l, &noLife) }
+
+// markedLaterThan compares two copies of one cell's life.
+func (l *life) markedLaterThan(other *life) bool {
+	if !l.isMarked() {
+		return false
+	}
+	a, b := l.end, other.orNone().end
+	return cmp.Or(cmp.Compare(a.marks, b.marks), cmp.Compare(a.deadline, b.deadline), CompareDots(a.notice, b.notice)) > 0
+}
+
+// marked is s with one more mark. A text goes, since any renewal has a copy.
+func (s Sibling) marked(deadline int64, notice frontier.Dot) Sibling {
+	l := *s.life.orNone()
+	l.end = end{l.end.marks + 1, notice, deadline}
+	if s.life = &l; s.base.isText() {
+		s.base.value = nil
+	}
+	return s
+}
+
+// isHusk reports whether s has lost its value to a mark, and so can never show again.
+func (s *Sibling) isHusk() bool { return s.life.isMarked() && s.base.isText() }
 
 // A lifeRoom is memory for a usual life.
 type lifeRoom struct {
 	life
-	room [1]timer
-}
-
-func newLife(last deed, timers ...timer) *life {
-	l := new(lifeRoom)
-	l.life = life{append(l.room[:0], timers...), last}
-	return &l.life
+	room [2]timer
 }
 
 func (l *life) clone() *life {
 	if l == nil {
 		return nil
 	}
-	return newLife(l.last, l.timers...)
+	in := &lifeRoom{life: *l}
+	in.births, in.pins, in.timers = slices.Clone(l.births), slices.Clone(l.pins), append(in.room[:0], l.timers...)
+	return &in.life
 }
 
-// after is l as a later write on the same base has it.
-func (l *life) after(last deed) *life {
-	if l == nil {
-		return nil
+// births are those of the lives that s has fused. A delete has none. They may be appended to an empty slice.
+func (s *Sibling) births(room []frontier.Dot) []frontier.Dot {
+	if s.life != nil && s.life.births != nil {
+		return s.life.births
 	}
-	return newLife(last, l.timers...)
+	return s.impliedBirths(room)
 }
 
-func (l *life) did(d deed) bool { return l != nil && l.last == d }
+func (s *Sibling) impliedBirths(births []frontier.Dot) []frontier.Dot {
+	for i := 0; i < len(s.tallies) && !s.base.exists; i++ {
+		if t := &s.tallies[i]; t.born {
+			births = append(births, frontier.Dot{Origin: t.origin, Seq: t.first})
+		}
+	}
+	if len(births) == 0 && (s.base.exists || len(s.tallies) > 0) { // the second is for increments that a floor has carried to a delete
+		return append(births, cmp.Or(s.base.dot, frontier.Dot{Origin: blankOrigin, Seq: 1}))
+	}
+	slices.SortFunc(births, CompareDots)
+	return births
+}
 
-// longest is the timer that counts, or the zero timer if there is no deadline.
-func (l *life) longest() (longest timer) {
-	if l == nil {
+// setLife gives s a copy of l, with no more in it than it needs.
+func (s *Sibling) setLife(l life) {
+	var room [2]frontier.Dot
+	if l.births != nil && slices.Equal(l.births, s.impliedBirths(room[:0])) {
+		l.births = nil
+	}
+	if s.life = nil; l.births != nil || len(l.timers)+len(l.pins) > 0 || l.step != 0 || l.lift != 0 || l.last != wrote {
+		s.life = l.clone()
+	}
+}
+
+// timer is the one that counts for s alone.
+func (s *Sibling) timer() timer {
+	if s.life == nil || len(s.life.timers) == 0 {
 		return timer{}
 	}
-	for _, t := range l.timers {
-		if uint64(t.deadline) > uint64(longest.deadline) {
-			longest = t
-		}
-	}
-	if longest.deadline == forever {
-		return timer{}
-	}
-	return longest
+	var room [2]frontier.Dot
+	return s.life.timers.longest(s.births(room[:0]), s.life.pins)
 }
 
-// changes rises with every write or join that changes l.
-func (l *life) changes() (sum uint64) {
-	if l != nil {
-		for _, t := range l.timers {
-			sum += t.changes
-		}
+// deadline is 0 if s has none, or no value.
+func (s *Sibling) deadline() int64 {
+	if s.life.isMarked() {
+		return 0
 	}
-	return sum
+	return s.timer().deadline
 }
 
-// changed is l with own in the place of every timer.
-func (l *life) changed(own timer, last deed) *life {
-	next := newLife(last)
-	if l != nil {
-		for _, t := range l.timers {
-			next.timers = append(next.timers, timer{origin: t.origin, changes: t.changes})
-		}
-	}
-	i, found := slices.BinarySearchFunc(next.timers, own, compareTimers)
-	if !found {
-		next.timers = slices.Insert(next.timers, i, timer{})
-	}
-	own.changes = next.timers[i].changes + 1
-	next.timers[i] = own
-	return next
-}
-
-// stepped is l with one more change, and the same deadline. It leaves the log's own timer alone, so it undoes no other island's change.
-func (l *life) stepped(log frontier.Origin) *life {
-	by := originNamed(Digest(1).With(uint64(log)))
-	next := cmp.Or(l.clone(), newLife(wrote))
-	i, found := slices.BinarySearchFunc(next.timers, timer{origin: by}, compareTimers)
-	if !found {
-		next.timers = slices.Insert(next.timers, i, timer{origin: by})
-	}
-	next.timers[i].changes++
-	return next
-}
-
-func compareTimers(a, b timer) int { return cmp.Compare(a.origin, b.origin) }
-
-// foldLife adds the life of other, which has the same base, to that of s. The
-// value has ended only if it has in both, since an end does not beat a write that it has not seen.
-func (s *Sibling) foldLife(other *Sibling) {
-	var timers []timer
-	for _, l := range []*life{s.life, other.life} {
-		if l != nil {
-			timers = append(timers, l.timers...)
-		}
-	}
-	if timers == nil {
-		return
-	}
-	if s.life.did(ended) && !other.life.did(ended) {
-		s.Write, s.base, s.life = other.Write, other.base, other.life
-	}
-	slices.SortFunc(timers, func(a, b timer) int {
-		return cmp.Or(compareTimers(a, b), cmp.Compare(b.changes, a.changes), cmp.Compare(uint64(a.deadline), uint64(b.deadline)))
-	})
-	folded := &life{timers: slices.CompactFunc(timers, func(a, b timer) bool { return a.origin == b.origin })}
-	if s.life != nil {
-		folded.last = s.life.last
-	}
-	s.life = folded
-}
+// A Gone reports whether no island can bring back a life that has these births, and that a record has noticed as over.
+// That is so if each known node either was never told of them, or has been heard from with that record. With no births, all nodes must have been.
+type Gone func(births []frontier.Dot, notice frontier.Dot) bool
 
 // The encoding is
 //
-//	life  = count × 4 + deed, then for each timer: origin number, changes × 4 + form, and if it is running: deadline, setting (2 bytes)
-//
-// where a deadline is a distance from the sibling's stamp. So is setAt, which comes before the changes, after timerDated.
+//	life = deed, and a bit for each part; then those parts, in the order of their bits
+//	end  = marks, notice, deadline
 const (
-	timerDated = iota
-	timerReplaced
-	timerForever
-	timerRunning
+	deedBits      = 3
+	hasFirstTimer = 2 << iota // the only timer is the one that its Set gave: deadline, setting
+	hasEnd
+	hasStep
+	hasBirths
+	hasTimers
+	hasLift
+	hasPins
+	lifeParts
 )
 
+func (s *Sibling) lifeParts() (parts uint64) {
+	l := s.life
+	first := len(l.timers) == 1 && l.timers[0] == firstTimer(s.base.dot, l.timers[0].deadline, l.timers[0].setting) && l.timers[0].deadline != replaced
+	for i, has := range [...]bool{first, l.isMarked(), l.step != 0, l.births != nil, len(l.timers) > 0 && !first, l.lift != 0, len(l.pins) > 0} {
+		if has {
+			parts |= hasFirstTimer << i
+		}
+	}
+	return parts | uint64(l.last)
+}
+
 func (c *Coder) appendLife(b []byte, of *Sibling) []byte {
-	b = wire.AppendUint(b, uint64(len(of.life.timers))<<2|uint64(of.life.last))
-	for _, t := range of.life.timers {
-		if b = wire.AppendUint(b, c.number(t.origin)); t.setAt != 0 {
-			b = wire.AppendInt(append(b, timerDated), t.setAt-of.Stamp)
-		}
-		switch t.deadline {
-		case replaced:
-			b = wire.AppendUint(b, t.changes<<2|timerReplaced)
-		case forever:
-			b = wire.AppendUint(b, t.changes<<2|timerForever)
-		default:
-			b = wire.AppendInt(wire.AppendUint(b, t.changes<<2|timerRunning), t.deadline-of.Stamp)
-			b = append(b, byte(t.setting), byte(t.setting>>8))
-		}
+	l, parts := of.life, of.lifeParts()
+	b = wire.AppendUint(b, parts)
+	if parts&hasFirstTimer != 0 {
+		b = l.timers[0].appendDeadline(b, of.Stamp)
+	}
+	if parts&hasEnd != 0 {
+		b = wire.AppendInt(c.AppendDot(wire.AppendUint(b, l.end.marks), l.end.notice), l.end.deadline-of.Stamp)
+	}
+	if parts&hasStep != 0 {
+		b = wire.AppendUint(b, l.step)
+	}
+	if parts&hasBirths != 0 {
+		b = c.appendDots(b, l.births)
+	}
+	if parts&hasTimers != 0 {
+		var room [2]frontier.Dot
+		b = c.appendTimers(b, l.timers, of.births(room[:0]), of.Stamp)
+	}
+	if parts&hasLift != 0 {
+		b = wire.AppendInt(b, of.Stamp-l.lift)
+	}
+	if parts&hasPins != 0 {
+		b = c.appendPins(b, l.pins, of.Stamp)
 	}
 	return b
 }
 
 func (c *Coder) readLife(r *wire.Reader, into *Sibling) {
-	head, first := r.Uint(), len(c.timers)
-	var last frontier.Origin
-	for n := head >> 2; n > 0 && r.Err() == nil; n-- {
-		t := timer{origin: c.origin(r, r.Uint())}
-		changes := r.Uint()
-		if changes == timerDated {
-			t.setAt, changes = into.Stamp+r.Int(), r.Uint()
-		}
-		switch t.changes = changes >> 2; changes & 3 {
-		case timerReplaced:
-		case timerForever:
-			t.deadline = forever
-		case timerRunning:
-			if t.deadline, t.setting = into.Stamp+r.Int(), uint16(r.Byte())|uint16(r.Byte())<<8; t.deadline <= 0 {
-				r.Fail()
-			}
-		default:
-			r.Fail()
-		}
-		if t.origin <= last {
-			r.Fail()
-		}
-		last, c.timers = t.origin, append(c.timers, t)
-	}
-	if head>>2 == 0 {
+	parts := r.Uint()
+	c.lives = append(c.lives, life{last: deed(parts & deedBits)})
+	l := &c.lives[len(c.lives)-1]
+	if into.life = l; parts >= lifeParts {
 		r.Fail()
 	}
-	c.lives = append(c.lives, life{slices.Clip(c.timers[first:]), deed(head & 3)})
-	into.life = &c.lives[len(c.lives)-1]
+	if parts&hasFirstTimer != 0 {
+		t := firstTimer(into.base.dot, 0, 0)
+		t.readDeadline(r, into.Stamp)
+		c.timers = append(c.timers, t)
+		l.timers = slices.Clip(c.timers[len(c.timers)-1:])
+	}
+	if parts&hasEnd != 0 {
+		if l.end = (end{r.Uint(), c.ReadDot(r), into.Stamp + r.Int()}); l.end.marks == 0 {
+			r.Fail()
+		}
+	}
+	if parts&hasStep != 0 {
+		l.step = r.Uint()
+	}
+	if parts&hasBirths != 0 {
+		l.births = c.readDots(r)
+	}
+	if parts&hasTimers != 0 {
+		var room [2]frontier.Dot
+		l.timers = c.readTimers(r, into.births(room[:0]), into.Stamp)
+	}
+	if parts&hasLift != 0 {
+		l.lift = into.Stamp - r.Int()
+	}
+	if parts&hasPins != 0 {
+		l.pins = c.readPins(r, into.Stamp)
+	}
 }
 
 func (d Digest) withLife(l *life) Digest {
-	for _, t := range l.timers {
-		d = d.With(uint64(t.origin)).With(t.changes).With(uint64(t.deadline)).With(uint64(t.setting)<<8 | uint64(l.last))
+	for _, birth := range l.births {
+		d = d.withDot(birth)
 	}
-	return d
+	d = d.With(l.step).With(uint64(l.lift)).With(uint64(l.last)).With(l.end.marks).withDot(l.end.notice).With(uint64(l.end.deadline))
+	return d.withTimers(l.timers).withPins(l.pins)
 }

@@ -41,7 +41,7 @@ func (f *Floor) Version(s State) string {
 	case f == nil:
 	case !s.Written() && f.missingAt(s) != 0:
 		return fmt.Sprintf("%016x", f.missingAt(s))
-	case f.Late.Until != 0 && f.Late.liftsAbove(s, s.winner().base.rank()):
+	case f.Late.Until != 0 && f.Late.liftsAbove(s, s.versionStamp()):
 		return fmt.Sprintf("%016x%s%s", f.Late.Until-1, liftMark, s.Version())
 	}
 	return s.Version()
@@ -55,7 +55,7 @@ func (f *Floor) Lift(s, held State) *Floor {
 		return nil
 	}
 	winner, missing := s.winner(), f.missingAt(held)
-	if winner.base.rank() >= missing || f.Late.liftsAbove(s, missing) || !f.whole() {
+	if s.versionStamp() >= missing || f.Late.liftsAbove(s, missing) || !f.whole() {
 		return nil
 	}
 	log := frontier.Of(frontier.Range{Origin: winner.Dot.Origin, First: 1, Last: endOfLog})

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -25,32 +24,46 @@ const (
 	causes
 )
 
-func (s Sibling) losing(to *base, why cause) Sibling {
-	s.loss, s.ties, s.life, s.score, s.base.pin = loss{to.dot, to.stamp, why}, nil, nil, 0, nil
-	s.shares, s.base.author, s.base.spent, s.deletedRows, s.expiredRows = nil, 0, nil, nil, nil
-	return s
+func (s Sibling) losing(to rank, why cause) Sibling {
+	s.base.author, s.base.aged = 0, false
+	return Sibling{Write: s.Write, base: s.base, tallies: s.tallies, loss: loss{to.dot, to.stamp, why}, node: s.node}
 }
 
-// victor is what the losers of s have lost to. The dot of a later era, or of a pinned base, is older than their loss, or is none at all, like that of a blank base.
-func (s *Sibling) victor() *base {
-	if s.base.era != 0 || s.base.rank() != s.base.stamp || s.base.dot.Origin == blankOrigin {
-		return &base{dot: s.Dot, stamp: s.Stamp}
+// lapsed is s as a conflict that is listed whatever its key comes to hold. A count from nothing
+// gets a branch for the life that it was in, or a history would add it to those of other lives.
+func (s Sibling) lapsed(by rank, birth frontier.Dot) Sibling {
+	if !s.base.exists && len(s.tallies) > 0 {
+		s.base.branch = int64(Digest(0).withDot(birth)>>16) | leastBranchOfLife
 	}
-	return &s.base
+	return s.losing(by, lapsed)
 }
 
-// Losing lists the siblings that do not share the winner's base, as they would be archived. One that has ended had no value to lose.
-func (s State) Losing() (losers []Sibling) {
+const leastBranchOfLife = 1 << 48
+
+// victor is what the losers have lost to. If a pin or a count has made a base win, its dot is older than their loss, or is none at all.
+func (v *view) victor() rank {
+	if a := &v.winner.base; a.branch != 0 || a.isBlank() || slices.ContainsFunc(v.cells, func(c cell) bool { return c.void }) || a.dot.Origin == 0 {
+		return v.winner.rank()
+	}
+	return v.winner.base.rank()
+}
+
+// Losing lists the cells that do not count with the winner, as they would be archived. One that has ended had no value to lose.
+func (s State) Losing() []Sibling {
 	if !s.Forked() {
 		return nil
 	}
-	winner := s.winner()
-	for _, sibling := range s.siblings {
-		if sibling.base.compare(&winner.base) != 0 && !sibling.life.did(ended) && !winner.base.absorbs(&sibling.base) && !winner.hasAdded(&sibling) &&
-			(sibling.base.kind == TypeString || s.losesAsHead(&sibling)) {
-			losers = append(losers, sibling.losing(winner.victor(), outranked))
+	v := s.view()
+	return v.losing()
+}
+
+func (v *view) losing() (losers []Sibling) {
+	for i := range v.cells {
+		if c := &v.cells[i]; c.beaten && c.runs() && !c.base.aged && !c.Sibling.life.did(expired) {
+			losers = append(losers, c.losing(v.victor(), outranked))
 		}
 	}
+	slices.SortFunc(losers, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
 	return losers
 }
 
@@ -105,38 +118,21 @@ func (h Horizon) Removes(s *Sibling, by frontier.Dot) bool {
 	return !s.dismisses() && slices.ContainsFunc(h.Held, func(f frontier.Frontier) bool { return f.Has(by) || s.LostWithin(f) })
 }
 
-// Without is s as a list of conflicts must see it. No record may carry the result, which has no dot for the change.
+// Without is s as a list of conflicts must see it. It has the same value and version.
 func (s State) Without(h Horizon) State {
 	if len(h.Upgraded) == 0 && len(h.Held) == 0 {
 		return s
 	}
-	all, winner := s.siblings, s.winner()
+	all := s.siblings
 	for _, loser := range s.Losing() {
 		// It may have lost, and aged, before the present winner came.
-		if h.Removes(&loser, frontier.Dot{}) || slices.ContainsFunc(all, func(rival Sibling) bool {
-			return rival.base.compare(&loser.base) > 0 && h.Removes(new(loser.losing(rival.victor(), outranked)), frontier.Dot{})
-		}) {
-			s = s.unlisting(loser.Dot, winner)
+		lostTo := func(rival Sibling) bool {
+			return !rival.isOpaque() && rival.base.compare(&loser.base) > 0 && h.Removes(new(loser.losing((&view{winner: &rival}).victor(), outranked)), frontier.Dot{})
 		}
-	}
-	if !s.winner().sameVersion(winner) { // it has carried increments of those losers
-		s.siblings = append(s.siblings, *winner)
-	}
-	return s
-}
-
-// unlisting is s without a loser. One that has a part in the version only ends; see windowsVersion and pinnedVersion.
-func (s State) unlisting(loser frontier.Dot, winner *Sibling) State {
-	s.siblings = slices.Clone(s.siblings)
-	i := slices.IndexFunc(s.siblings, func(a Sibling) bool { return a.Dot == loser })
-	if a := &s.siblings[i]; s.mayAddWindows(winner) && a.base.precedes(&winner.base) || winner.base.pin != nil && winner.base.kind == TypeString {
-		if a.life, a.loss.cause = cmp.Or(a.life, new(life)).after(ended), lapsed; len(a.base.spent.asleep()) > 0 {
-			a.base.spent = &spent{dormant: a.base.spent.dormant}
-		} else {
-			a.base.spent = nil
+		if h.Removes(&loser, frontier.Dot{}) || slices.ContainsFunc(all, lostTo) {
+			s.siblings = slices.Clone(s.siblings)
+			s.siblings[slices.IndexFunc(s.siblings, loser.Is)].base.aged = true
 		}
-	} else {
-		s.siblings = slices.Delete(s.siblings, i, i+1)
 	}
 	return s
 }

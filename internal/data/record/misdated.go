@@ -32,7 +32,7 @@ func (m *Misdating) trueStamp(s *Sibling) int64 {
 // It leaves a loser that is a counter or has a deadline by the dropped clock, and any key with a stamp that neither clock explains.
 func (m *Misdating) Reorder(s State, key func() []byte) (_ Op, ok bool) {
 	if !s.Forked() || slices.ContainsFunc(s.siblings, func(a Sibling) bool {
-		return a.base.kind != TypeString || a.base.pin != nil || m.trueStamp(&a) > m.Now
+		return a.isOpaque() || len(a.life.orNone().pins) > 0 || m.trueStamp(&a) > m.Now
 	}) {
 		return Op{}, false
 	}
@@ -41,7 +41,7 @@ func (m *Misdating) Reorder(s State, key func() []byte) (_ Op, ok bool) {
 	latest := slices.MaxFunc(groups, func(a, b Sibling) int { return cmp.Compare(m.trueStamp(&a), m.trueStamp(&b)) })
 	switch {
 	case m.trueStamp(&latest) <= m.trueStamp(winner)+sureBy, !m.Whole && winner.base.stamp < m.Now, IsRow(key()),
-		len(latest.tallies) > 0, latest.life.did(ended), latest.deadline() != 0 && m.Records.Has(latest.Dot):
+		len(latest.tallies) > 0, latest.life.isMarked(), latest.life.did(expired), latest.deadline() != 0 && m.Records.Has(latest.Dot):
 		return Op{}, false
 	}
 	op := RestoreIfOp(key(), []byte(s.Version()), []byte(latest.version()))
@@ -51,10 +51,9 @@ func (m *Misdating) Reorder(s State, key func() []byte) (_ Op, ok bool) {
 
 // keepDeadline gives next, which has restored a loser of s, the deadline that the loser had.
 func (s State) keepDeadline(loser *base, next *Sibling) {
-	for _, g := range group(s.siblings) {
-		if kept := g.life.longest(); g.base.id() == loser.id() && kept.deadline != 0 {
-			kept.origin, kept.changes = next.Dot.Origin, 0
-			next.life = newLife(wroteTimed, kept)
+	for _, c := range s.view().cells {
+		if kept := c.life.timer; c.base.id() == loser.id() && kept.deadline != 0 {
+			next.setLife(life{timers: timers{firstTimer(next.Dot, kept.deadline, kept.setting)}, last: wroteTimed})
 		}
 	}
 }

@@ -112,42 +112,38 @@ const (
 
 // An Op is one command on one key, before a host has ordered it.
 type Op struct {
-	Kind        Kind
-	Cond        Cond
-	WantOld     bool
-	Several     bool               // its command writes other keys too
-	Pace        Pace               // of the request, if this is its first Op. It travels only to a keeper
-	Waited      uint16             // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
-	Timing      Timing             // for Set and Expire
-	setting     uint16             // see On
-	Unseen      *frontier.Frontier // may be nil. It does not delete the rows of these records, which its host lacks. It does not travel
-	KeepsRows   bool               // the members that it replaces go to their histories. It does not travel
-	OnlyRemoves bool               // for Open: its command has added no member. It does not travel
-	Pins        bool               // it may; see pin.go. It does not travel
-	Windows     bool               // an Incr may say what its key has spent; see windows.go. It does not travel
-	Freed       bool               // for IfVersion: a write since that version may have been freed. It does not travel
-	Key, Value  []byte             // Value is for Set
-	Match       []byte             // for IfEqual and IfVersion
-	Delta       int64              // for Incr, or the time of a Timing
-	fraction    int64              // see CountTo
-	score       float64            // see CountScore
-	Author      Author             // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
-	Row         bool               // its node has made its key from a collection's and a member. It does not travel
-	Merging     Merging            // for a row of a stream. It does not travel: the host chooses it
-	Claiming    *Claiming          // like Author, for Incr
-	Floor       int64              // above its session's write in doubt; see floor.go. It does not travel: the host takes it from the Turn
-	ValueFloor  int64              // for Expire: the same, but only for a write that may have replaced the value. For Incr, see doubted_count.go
-	Doubter     *Doubter           // whose write that is, or nil if it may be anybody's
-	Absent      frontier.Frontier  // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
-	RestsOn     *frontier.Frontier // ties of the other keys that it may be made from, or nil. Likewise
-	Under       *Floor             // for Incr; the mesh's. It does not travel
-	ClearedUpTo uint64             // for Incr of a row; see second_tally.go. It does not travel
-	Parting     uint32             // for Incr: 0 if no other island can have renewed a key; it changes whenever one leaves. See dormant.go. It does not travel
-	Expired     *State             // for Incr of a row; see Head.ExpiredCounts. It does not travel
-	Met         uint64             // for Guard: stands for the nodes that the app's node knows of
-	Name        Name               // of the request, if this is its first Op
-	Turn        session.Turn       // the same
-	Spared      Spared             // the same
+	Kind       Kind
+	Cond       Cond
+	WantOld    bool
+	Several    bool               // its command writes other keys too
+	Pace       Pace               // of the request, if this is its first Op. It travels only to a keeper
+	Waited     uint16             // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
+	Timing     Timing             // for Set and Expire
+	setting    uint16             // see On
+	now        int64              // likewise
+	KeepsRows  bool               // the members that it replaces go to their histories. It does not travel
+	Freed      bool               // for IfVersion: a write since that version may have been freed. It does not travel
+	Key, Value []byte             // Value is for Set
+	Match      []byte             // for IfEqual and IfVersion
+	Delta      int64              // for Incr, or the time of a Timing
+	fraction   int64              // see CountTo
+	score      float64            // see CountScore
+	Author     Author             // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
+	Row        bool               // its node has made its key from a collection's and a member. It does not travel
+	Merging    Merging            // for a row of a stream. It does not travel: the host chooses it
+	Claiming   *Claiming          // like Author, for Incr
+	Floor      int64              // above its session's write in doubt; see floor.go. It does not travel: the host takes it from the Turn
+	ValueFloor int64              // the same, but only for a write that may have replaced the value. For Incr: with one that expires, or a collection
+	Doubts     []Claim            // whose write that may be; see pin.go. Like Floor, they do not travel
+	Open       func(Claim) bool   // reports whether such a write may yet turn up. If it is nil, any may
+	Gone       Gone               // may be nil. It does not travel
+	Absent     frontier.Frontier  // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
+	RestsOn    *frontier.Frontier // ties of the other keys that it may be made from, or nil. Likewise
+	Under      *Floor             // for Incr; the mesh's. It does not travel
+	Met        uint64             // for Guard: stands for the nodes that the app's node knows of
+	Name       Name               // of the request, if this is its first Op
+	Turn       session.Turn       // the same
+	Spared     Spared             // the same
 }
 
 // IsChore reports whether op is a node's own upkeep of one key, which can be left for later.

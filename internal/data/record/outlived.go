@@ -12,22 +12,22 @@ import (
 
 // Outlived splits s, which has come to a holder of f that has no sibling for its key, into a state and such losers.
 // No freed delete of the key is later than freedAt.
-func (f *Floor) Outlived(s, held State, freedAt func() Gone) (rest State, losers []Sibling) {
+func (f *Floor) Outlived(s, held State, freedAt func() int64) (rest State, losers []Sibling) {
 	for _, a := range s.siblings {
-		if a.base.kind != TypeString && a.base.kind != TypeHash { // a delete of the others beats no add that it has not seen
+		if a.isOpaque() || !a.exists() || held.hasSeen(a.Dot) || a.in != (membership{}) { // a head judges its own rows
 			continue
 		}
-		early := a.base.stamp < f.FreesBefore() && f.whole() && freedAt().ends(&a.base)
-		if (early || a.base.exists && f.Records.Has(a.base.dot)) && a.exists() && !held.hasSeen(a.Dot) {
-			losers = append(losers, a.losing(&base{dot: a.base.freedDelete(), stamp: max(a.base.stamp, f.Latest())}, outranked))
+		early := a.base.stamp < f.FreesBefore() && f.whole() && a.base.stamp < freedAt()
+		if early || a.base.exists && f.Records.Has(a.base.dot) {
+			losers = append(losers, a.losing(rank{max(a.base.stamp, f.Latest()), a.base.freedDelete()}, outranked))
 		}
 	}
 	return s.without(losers), losers
 }
 
-// freedDelete is the dot that such a loser names for its loss. An entry of a history that names none cannot keep its era.
+// freedDelete is the dot that such a loser names for its loss. An entry of a history that names none cannot keep its branch.
 func (a *base) freedDelete() frontier.Dot {
-	if a.dot.Origin == 0 && a.era != 0 {
+	if a.dot.Origin == 0 && a.branch != 0 {
 		return frontier.Dot{Origin: blankOrigin, Seq: 1}
 	}
 	return a.dot
@@ -73,7 +73,7 @@ func (s State) Rescue(loser Sibling, dot frontier.Dot) (next State, hidden []Sib
 	hidden = []Sibling{loser}
 	for _, a := range s.siblings {
 		if loser.lostToFreed() && a.base.compare(&loser.base) == 0 {
-			hidden = append(hidden, a.Clone().losing(&base{dot: loser.loss.dot, stamp: loser.loss.stamp}, outranked))
+			hidden = append(hidden, a.Clone().losing(rank{loser.loss.stamp, loser.loss.dot}, outranked))
 		}
 	}
 	switch next = s.without(hidden[1:]); {

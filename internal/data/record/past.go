@@ -28,6 +28,9 @@ func (s State) Basis() (basis frontier.Frontier) {
 		if basis = basis.Add(upTo(sibling.Dot)); sibling.base.dot.Origin != blankOrigin {
 			basis = basis.Add(upTo(sibling.base.dot))
 		}
+		if sibling.life.isMarked() {
+			basis = basis.Add(upTo(sibling.life.end.notice))
+		}
 		for _, d := range s.context {
 			for _, t := range sibling.tallies {
 				if t.origin == d.Origin {
@@ -47,7 +50,7 @@ func upTo(d frontier.Dot) frontier.Range {
 // It is 0 for a stock, which is never set.
 func (s State) SetAt() int64 {
 	if winner := s.winner(); !winner.base.isStock() {
-		return winner.base.overwrites()
+		return winner.base.stamp
 	}
 	return 0
 }

@@ -9,7 +9,7 @@ import (
 // A Reading is an encoded state that starts with what a read of it gives. So a cache
 // can answer from it, and remember it, without decoding the state:
 //
-//	value length + 1 (0 if none), value, deadline, origins, state
+//	value length + 1 (0 if none), value, when it is due, origins, state
 //
 // The state refers to the value, and does not repeat it. Other bytes may follow.
 type Reading []byte
@@ -33,7 +33,7 @@ func (m *ReadingMaker) Of(s State) Reading {
 	c.Stamp, c.Known = 0, value
 	m.state = c.AppendState(m.state[:0], s)
 	c.Known = nil
-	m.reading = append(c.Origins.Append(wire.AppendInt(b, s.Deadline())), m.state...)
+	m.reading = append(c.Origins.Append(wire.AppendInt(b, s.Due())), m.state...)
 	return m.reading
 }
 
@@ -44,12 +44,12 @@ func appendShown(b, value []byte) []byte {
 	return append(wire.AppendUint(b, uint64(len(value))+1), value...)
 }
 
-// Value is that of the state, with its Deadline. It points into g.
-func (g Reading) Value() (value []byte, exists bool, deadline int64) {
+// Value is that of the state, with its Due. It points into g.
+func (g Reading) Value() (value []byte, exists bool, due int64) {
 	return readShown(wire.NewReader(g))
 }
 
-func readShown(r *wire.Reader) (value []byte, exists bool, deadline int64) {
+func readShown(r *wire.Reader) (value []byte, exists bool, due int64) {
 	if n := r.Uint(); n > 0 {
 		value, exists = r.Take(int(n-1)), true
 	}

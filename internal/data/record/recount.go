@@ -34,25 +34,42 @@ type Counted struct {
 	winner *Sibling
 }
 
-// Counted readies s for a Recount.
+// Counted readies s for a Recount. Of a row, s must be the part that its head shows.
 func (s State) Counted() Counted { return Counted{s, s.winner()} }
 
 // A takeBack is a tally that a value should have.
 type takeBack struct {
 	tally
-	on    uint32       // the digest of the value's base
-	last  frontier.Dot // the latest of its twins
-	share uint32       // of a stock
+	last  twinName // the latest of its twins
+	share uint32   // of a stock
+}
+
+// A twinName is enough of a twin to tell whether a value has it.
+type twinName struct {
+	dot    frontier.Dot
+	origin frontier.Origin
+	floor  int64
+	tally  uint32
+	nth    uint64
+}
+
+func (t twin) named() twinName {
+	return twinName{t.dot(), t.tallied(), t.floor, t.tally, max(t.nth, 1)}
 }
 
 func (t *takeBack) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendInt(wire.AppendFixed(b, uint64(t.origin)), t.floor), t.count)
-	b = t.last.Append(wire.AppendUint(t.sum.appendRest(wire.AppendInt(b, t.sum.low)), uint64(t.on)))
+	b = t.last.dot.Append(t.sum.appendRest(wire.AppendInt(b, t.sum.low)))
+	b = wire.AppendUint(wire.AppendUint(wire.AppendInt(wire.AppendFixed(b, uint64(t.last.origin)), t.last.floor), uint64(t.last.tally)), t.last.nth)
 	return wire.AppendUint(b, uint64(t.share))
 }
 
 func readTakeBack(r *wire.Reader) takeBack {
-	return takeBack{tally{origin: frontier.Origin(r.Fixed()), floor: r.Int(), count: r.Uint(), sum: readWide(r.Int(), r)}, uint32(r.Uint()), frontier.ReadDot(r), uint32(r.Uint())}
+	return takeBack{
+		tally{origin: frontier.Origin(r.Fixed()), floor: r.Int(), count: r.Uint(), sum: readWide(r.Int(), r)},
+		twinName{frontier.ReadDot(r), frontier.Origin(r.Fixed()), r.Int(), uint32(r.Uint()), r.Uint()},
+		uint32(r.Uint()),
+	}
 }
 
 // takeBacksInOp fit an Op's Value.
@@ -108,19 +125,17 @@ func SurplusOf(notes []Note, keys Keys) (all []Surplus, ok bool) {
 		if c.state.InPassing(key, keys.HeadOver, keys.MayChange) {
 			return nil, true
 		}
-		shown := func(t twin) bool {
-			return c.state.hasSeen(t.dot()) && c.winner.carries(t) && !(IsRow(key) && keys.HeadOver(key).leavesOut(c.state, t))
-		}
+		shown := func(t twin) bool { return c.state.hasSeen(t.dot()) && c.winner.carries(t.named()) }
 		for _, t := range l.surplus(shown) {
 			all = append(all, Surplus{t, c.winner, false})
 		}
-		if l.surplus(func(t twin) bool { return t.nth > 0 && (t.base != c.winner.base.digest() || !shown(t)) }) == nil {
+		if l.surplus(func(t twin) bool { return t.nth > 0 && (!shown(t) || t.floor != 0 || len(c.winner.shares) > 0) }) == nil {
 			continue
 		}
 		losers, read := keys.Losers(key)
 		ok = ok && read
 		for i := range losers {
-			for _, t := range l.surplus(losers[i].lostWith) {
+			for _, t := range l.surplus(func(t twin) bool { return t.nth > 0 && losers[i].carries(t.named()) }) {
 				all = append(all, Surplus{t, &losers[i], true})
 			}
 		}
@@ -142,7 +157,7 @@ func (t twin) name() Digest {
 	if !t.run.ranked {
 		return digestOfDot(t.dot())
 	}
-	return Digest(t.run.Dot.Origin).With(2).With(uint64(t.run.Time / NoteSpan)).With(uint64(t.base)).With(uint64(t.floor))
+	return Digest(t.run.Dot.Origin).With(2).With(uint64(t.run.Time / NoteSpan)).With(uint64(t.tally)).With(uint64(t.floor))
 }
 
 // Add takes the surplus of an ID. It must get none twice.
@@ -152,7 +167,7 @@ func (r *Recount) Add(all []Surplus) {
 		for _, m := range s.moves {
 			r.add(s, m.undo(s.name(), s.run.ranked), m.share, several)
 		}
-		if s.base != stockDigest {
+		if s.tally != stockDigest {
 			back := tally{origin: originNamed(s.name()), count: 1, sum: wide{}.minus(s.amount)}
 			if s.floor > s.value.base.stamp {
 				back.floor = s.floor
@@ -169,10 +184,13 @@ func (r *Recount) add(s Surplus, part tally, share uint32, several bool) {
 	id := sumID{valueID{string(s.Key), s.value.base.digest(), s.lost}, part.origin}
 	back := r.sums[id]
 	if back == nil {
-		back = &takeBack{tally{origin: part.origin, floor: part.floor}, id.base, s.dot(), share}
+		back = &takeBack{tally{origin: part.origin, floor: part.floor}, s.named(), share}
 		r.sums[id] = back
 	}
-	back.count, back.sum, back.last.Seq = back.count+part.count, back.sum.plus(part.sum), max(back.last.Seq, s.dot().Seq)
+	back.count, back.sum = back.count+part.count, back.sum.plus(part.sum)
+	if s.dot().Seq > back.last.dot.Seq {
+		back.last = s.named()
+	}
 	had, d := s.value.tally(back.origin, back.floor), r.dueOn[id.valueID]
 	if had.count >= back.count || s.value.awaitsUnits(back) {
 		return
@@ -183,7 +201,7 @@ func (r *Recount) add(s Surplus, part tally, share uint32, several bool) {
 		return
 	}
 	size := len(s.value.base.value) + (len(d.backs)+1)*2*maxLineBytes
-	if s.base == stockDigest && had.count == 0 && (size > maxCorrectedBytes || size > maxSinglyCorrectedBytes && !s.run.ranked) {
+	if s.tally == stockDigest && had.count == 0 && (size > maxCorrectedBytes || size > maxSinglyCorrectedBytes && !s.run.ranked) {
 		r.Full = true
 		return
 	}
@@ -201,7 +219,7 @@ func (r *Recount) Ops() (ops []Op) {
 		for backs := range slices.Chunk(d.backs, takeBacksInOp) {
 			if d.lost {
 				ops = append(ops, RescueOp([]byte(d.key), d.value.lessened(backs)))
-			} else { // release 0.4.0 had its twins in Match, so each skips the other's ops
+			} else {
 				ops = append(ops, Op{Kind: Uncount, Key: []byte(d.key), Value: wire.AppendList(nil, backs, (*takeBack).append), Several: d.several})
 			}
 		}
@@ -215,7 +233,7 @@ func (r *Recount) Ops() (ops []Op) {
 func (s Sibling) lessened(backs []*takeBack) Sibling {
 	var named []tally
 	for _, b := range backs {
-		named = append(named, s.inPlace(b.tally))
+		named = append(named, b.tally)
 	}
 	s.tallies = mergeTallies(s.tallies[:min(len(s.tallies), takeBacksInOp)], named)
 	return s
@@ -225,11 +243,11 @@ func (s Sibling) lessened(backs []*takeBack) Sibling {
 func (s State) lacked(op *Op, winner *Sibling) []takeBack {
 	r := wire.NewReader(op.Value)
 	backs := wire.ReadList(r, readTakeBack)
-	if r.Done() != nil || len(winner.tallies) == 0 || winner.life.did(ended) {
+	if r.Done() != nil || len(winner.tallies) == 0 || !winner.exists() {
 		return nil
 	}
 	return slices.DeleteFunc(backs, func(b takeBack) bool {
-		return b.origin == 0 || b.floor < 0 || b.on != winner.base.digest() || !s.hasSeen(b.last) || winner.tally(b.origin, b.floor).count >= b.count
+		return b.origin == 0 || b.floor < 0 || !s.hasSeen(b.last.dot) || !winner.carries(b.last) || winner.tally(b.origin, b.floor).count >= b.count
 	})
 }
 
@@ -238,18 +256,16 @@ func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) 
 	winner := s.winner()
 	var missing []tally
 	for _, b := range s.lacked(&op, winner) {
-		missing = append(missing, winner.inPlace(b.tally))
+		missing = append(missing, b.tally)
 	}
 	if len(missing) == 0 {
 		return s, nil, Result{Status: Skipped}
 	}
-	w.Stamp = max(w.Stamp, s.Stamp())
-	nothing := Op{Kind: Incr, Several: op.Several}
-	corrected := winner.incremented(&nothing, w, nil)
-	if IsRow(op.Key) { // leavesOut would take one more increment for the host's own hidden twin
-		corrected.tallies = slices.Clone(winner.tallies)
+	next, hidden, r = s.Apply(Op{Kind: Incr, Key: op.Key, Cond: Derived, Several: op.Several}, w)
+	for i := range next.siblings {
+		if own := &next.siblings[i]; own.Dot == w.Dot {
+			own.tallies = mergeTallies(own.tallies, missing)
+		}
 	}
-	corrected.tallies, corrected.ties = mergeTallies(corrected.tallies, missing), s.tiesAfter(&nothing, w.Dot, winner)
-	s.passOn(&corrected, nil)
-	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{corrected}}, s.Losing(), Result{}
+	return next.Clone(), hidden, Result{Status: r.Status}
 }

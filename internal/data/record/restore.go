@@ -48,11 +48,11 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 		return s, nil, Result{Status: Outdated}
 	case op.Kind == Restore:
 		next, hidden = s.restore(loser, op, op.Cond != Always && op.Delta != reorders, displaced, w)
-		if op.Delta == reorders && next.HasSibling(w.Dot) {
-			s.keepDeadline(&dismissal.base, &next.siblings[0])
+		if i := slices.IndexFunc(next.siblings, func(a Sibling) bool { return a.Dot == w.Dot }); op.Delta == reorders && i >= 0 {
+			s.keepDeadline(&dismissal.base, &next.siblings[i])
 		}
 	}
-	return next, append(hidden, dismissal.losing(&base{dot: w.Dot, stamp: w.Stamp}, outranked)), Result{} // or it would pass for an old entry
+	return next, append(hidden, dismissal.losing(w.rank(), outranked)), Result{} // or it would pass for an old entry
 }
 
 // restore writes c's value. Unless seen, it also hides a different value that it replaces.

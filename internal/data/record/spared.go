@@ -35,5 +35,5 @@ func (s State) displaced(next State, why cause) []Sibling {
 		return nil
 	}
 	// The whole group, under its latest write, so that it ages as one.
-	return []Sibling{was.Clone().losing(&is.base, why)}
+	return []Sibling{was.Clone().losing(is.base.rank(), why)}
 }

@@ -18,7 +18,7 @@ func stockBase(ledger []byte) base {
 	return base{dot: frontier.Dot{Origin: stockOrigin, Seq: 1}, stamp: stockStamp, value: ledger, exists: true}
 }
 
-var stockRank = strings.TrimRight((&Sibling{base: stockBase(nil)}).rank(), "0")
+var stockRank = strings.TrimRight((&Sibling{base: stockBase(nil)}).version(), "0")
 
 // IsStock reports whether a version is that of a stock.
 func IsStock(version string) bool { return strings.HasPrefix(version, stockRank) }
@@ -85,19 +85,18 @@ func (s State) withLedger(g Ledger, corrections []tally, by *Op, w Write) (next 
 	if g.overflows() || len(stock.base.value) > MaxValueBytes {
 		return s, nil, Result{Status: Overflow}
 	}
-	winner := s.winner()
-	if r.Existed = winner.base.isStock(); r.Existed {
-		stock.tallies = winner.tallies
+	v := s.view()
+	if r.Existed = v.winner.base.isStock(); r.Existed {
+		stock.tallies = v.winner.tallies
 	}
 	if corrections != nil {
 		stock.tallies = mergeTallies(stock.tallies, corrections)
 	}
 	r.Number, w.Stamp = g.Total(), max(w.Stamp, s.Stamp())
 	change := Op{Kind: Incr, Delta: r.Number - stock.total().low, Several: by.Several, Absent: by.Absent}
-	stock = stock.incremented(&change, w, nil)
-	stock.ties = s.tiesAfter(&change, w.Dot, winner)
-	s.passOn(&stock, nil)
-	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{stock}}, s.Losing(), r
+	stock = stock.incremented(&change, w, true, nil)
+	stock.ties = s.tiesAfter(&change, w.Dot, v.winner)
+	return s.with(w.Dot, append(s.heads(), stock)...), v.losing(), r
 }
 
 // NamesStock reports whether a stock has been encoded against t.

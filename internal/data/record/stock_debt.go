@@ -78,5 +78,5 @@ func (s State) Overdraft(next State, w Write) []Sibling {
 	if balance >= min(s.Ledger().Balance(), 0) {
 		return nil
 	}
-	return []Sibling{Holding(w, strconv.AppendInt(nil, balance, 10)).losing(&base{dot: w.Dot, stamp: w.Stamp}, outranked)}
+	return []Sibling{Holding(w, strconv.AppendInt(nil, balance, 10)).losing(w.rank(), outranked)}
 }

@@ -43,7 +43,7 @@ func (c *Counting) AddMoves(key []byte, before, after Ledger, seq uint64) {
 			moves = append(moves, m)
 		}
 	}
-	c.counts[i], c.seqs[i] = Count{Key: key, base: stockDigest, moves: moves}, seq
+	c.counts[i], c.seqs[i] = Count{Key: key, tally: stockDigest, moves: moves}, seq
 }
 
 func (g Ledger) share(digest uint32) *Share {

@@ -30,10 +30,8 @@ func (s State) withoutNeedless(t Type) State {
 	if t != TypeStream || !s.Forked() {
 		return s.withoutEquals()
 	}
-	if slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.base.pin != nil }) {
-		s.siblings = slices.Clone(s.siblings)
-		sharePins(s.siblings)
-	}
+	whole := s
+	s = s.only(func(a *Sibling) bool { return !whole.voided(a) })
 	dated := slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.base.dated })
 	best := slices.MaxFunc(s.siblings, func(a, b Sibling) (order int) {
 		if dated {
@@ -49,14 +47,4 @@ func (s *Sibling) weight() []byte {
 		return []byte(Lasting)
 	}
 	return s.base.value
-}
-
-// amended is s with another value on the same base. A pin keeps that above its session's write in doubt.
-func (s *Sibling) amended(op *Op, w Write) Sibling {
-	next := Sibling{Write: w, base: s.base}
-	if next.base.value = op.Value; op.Pins && op.ValueFloor > s.base.rank() {
-		next.Stamp = max(w.Stamp, op.ValueFloor)
-		next.base.joinPin(pin{rank: op.ValueFloor, by: op.doubter()})
-	}
-	return next
 }

@@ -138,47 +138,13 @@ func (l litter) surplus(has func(twin) bool) (twins []twin) {
 	return twins
 }
 
-// carries reports whether t, if s has seen it, is in its value.
-func (s *Sibling) carries(t twin) bool {
-	if len(s.tallies) == 0 || s.life.did(ended) {
-		return false
+// carries reports whether t is in the value of s, if s has seen it. A tally is never cut short or renamed, so its count tells.
+func (s *Sibling) carries(t twinName) bool {
+	if t.tally == stockDigest {
+		return s.base.isStock()
 	}
-	dot := t.dot()
-	return s.base.digest() == t.base || s.base.hasAbsorbed(t) && s.hasTallied(t) || s.hasWindowOf(t) || s.base.era <= overText && t.floor > s.base.stamp ||
-		slices.ContainsFunc(s.shares, func(sh share) bool { return s.owes(sh) && sh.origin == dot.Origin && sh.first <= dot.Seq })
-}
-
-// lostWith is carries for a loser. That has no context, so its tally must tell what it has seen.
-func (s *Sibling) lostWith(t twin) bool {
-	renamed := s.base.hasEraOfLost() && t.run.Time <= s.Stamp // its base is no longer the one that t names
-	return t.nth > 0 && (s.carries(t) || renamed) && s.hasTallied(t)
-}
-
-// hasTallied reports whether s has as many increments from the origin of t as it takes to include t.
-func (s *Sibling) hasTallied(t twin) bool {
-	return s.tally(t.tallied(), t.floor).count >= max(t.nth, 1)
-}
-
-// tally gives the zero one if s has none such, in any window.
-func (s *Sibling) tally(o frontier.Origin, floor int64) tally {
-	if i, found := slices.BinarySearchFunc(s.tallies, tally{origin: o, floor: floor}, compareSources); found {
-		return s.tallies[i]
-	}
-	return tally{}
-}
-
-// hasAbsorbed reports whether t may be from another base that a stands for; see blank.go. A host chooses a blank base only if
-// its key was missing by that base's stamp, so a twin from before then was deleted. One from before its era has ended.
-func (a *base) hasAbsorbed(t twin) bool {
-	firstEra := base{dot: a.dot}
-	return a.dot.Origin == blankOrigin && t.run.Time >= max(a.stamp, a.era) && t.base != firstEra.digest()
-}
-
-// leavesOut reports whether what h shows of a row lacks t. One that was deleted is still in a write that counted on from it.
-// Such a write brings an expired one back, if h revives.
-func (h *Head) leavesOut(row State, t twin) bool {
-	kind, _, _ := SplitRowKey(t.Key)
-	dot := t.dot()
-	return !h.Live.Has(dot) && !((h.deleted.Has(dot) || h.expired.Has(dot) && !h.revives) &&
-		slices.ContainsFunc(h.Shown(kind, row).winner().tallies, func(own tally) bool { return own.origin == t.tallied() && own.count >= t.nth }))
+	own, _ := s.talliesOf(t.origin, t.floor)
+	hasIt := func(a tally) bool { return s.nameOf(a) == t.tally && a.count >= t.nth }
+	repeatsIt := func(sh share) bool { return s.owes(sh) && sh.origin == t.dot.Origin && sh.first <= t.dot.Seq }
+	return s.exists() && (slices.ContainsFunc(own, hasIt) || slices.ContainsFunc(s.shares, repeatsIt))
 }

@@ -4,13 +4,26 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
 )
 
-// A version is a rank and, for a counter, its total. The rank is the base and the
-// count of increments on it, and rises whenever a write or a join changes the value.
-// A base has one value, but two islands can each make as many increments on it.
-// So it takes the total to tell those apart, and their order does not matter:
-// neither can follow the other. A change of deadline counts as an increment does.
+// A version is made from the siblings alone, since nodes keep different parts of a context once a key has been freed.
+//
+// A plain one is the base, the count of increments on it, and for a counter its total. Two islands can each make as many
+// increments on one base, so it takes the total to tell those apart. Their order does not matter: neither can follow the other.
+//
+// An end, a change of deadline or a pin can take increments away. From then on, the versions on that base list the place of each
+// cell, the greatest first. A write's place is above all that it has seen, and a mark raises its cell's.
+//
+//	plain  = prefix, "-", increments, and for a counter "-", total
+//	placed = prefix, "-q", the places with "_" between them
+//	prefix = stamp, "-", origin, "-", seq, and for a branch ".", branch
+
+// placedMark sorts above every count of increments, and above the marks of earlier releases.
+const placedMark = "-q"
 
 // Version is text that names one value, and sorts in the order in which a key may move.
 // Neither Apply nor Join lowers it. It is empty for a key that was never written.
@@ -18,16 +31,18 @@ func (s State) Version() string {
 	if !s.Written() {
 		return ""
 	}
-	switch winner := s.winner(); {
-	case winner.base.kind != TypeString:
-		return s.headVersion()
-	case winner.base.pin != nil:
-		return s.pinnedVersion(winner)
-	case s.mayAddWindows(winner):
-		return s.windowsVersion(winner)
-	default:
-		return winner.version()
+	v := s.view()
+	if !s.HasHead() {
+		return s.stringVersion(&v)
 	}
+	shown, other := s.stringVersion(&v), s.headVersion()
+	if v.underHead {
+		shown, other = other, shown
+	}
+	if shown >= other {
+		return shown
+	}
+	return other + "," + shown // only a pin lets the lesser one show. A comma sorts before all else
 }
 
 // Written is false for the zero State, and for a key that only has conflicts from a backup.
@@ -35,54 +50,131 @@ func (s State) Written() bool { return len(s.siblings) > 0 }
 
 // SameVersion compares the versions of s and t, as a rule without making their text.
 func (s State) SameVersion(t State) bool {
-	winner, other := s.winner(), t.winner()
-	if winner.base.kind != TypeString && (s.Forked() || t.Forked()) || winner.base.pin != nil || other.base.pin != nil || s.mayAddWindows(winner) || t.mayAddWindows(other) {
-		return s.Version() == t.Version()
+	if len(s.siblings) == 1 && len(t.siblings) == 1 && !s.HasHead() && !t.HasHead() {
+		a, b := &s.siblings[0], &t.siblings[0]
+		if a.isPlain() && b.isPlain() {
+			return a.sameVersion(b)
+		}
+		x, y := a.life.orNone().end, b.life.orNone().end
+		return a.Dot == b.Dot && x.marks == y.marks && x.deadline == y.deadline
 	}
-	return winner.sameVersion(other)
+	return s.Version() == t.Version()
 }
 
+func (s State) stringVersion(v *view) string {
+	var places []string
+	top := v.top()
+	if v.hasPlainVersion() && !v.underHead {
+		return v.winner.version()
+	}
+	for i := range s.siblings {
+		if a := &s.siblings[i]; !a.isOpaque() {
+			places = append(places, a.place(&top))
+		}
+	}
+	if places == nil {
+		return ""
+	}
+	slices.Sort(places)
+	slices.Reverse(places)
+	return string(top.appendPrefix(nil)) + placedMark + strings.Join(places, "_")
+}
+
+// versionStamp is the time that starts the version of s.
+func (s State) versionStamp() int64 {
+	v := s.view()
+	return s.highest(&v).stamp
+}
+
+// top is the base that starts the version of s alone.
+func (s *Sibling) top() base {
+	if lift := s.life.orNone().lift; lift > s.base.stamp {
+		return base{stamp: lift}
+	}
+	return s.base.bare()
+}
+
+// top is the greatest of those.
+func (v *view) top() (top base) {
+	if v.cells == nil {
+		return v.winner.top()
+	}
+	if !v.underHead {
+		top = v.winner.base.bare()
+	}
+	for i := range v.siblings {
+		if a := &v.siblings[i]; !a.isOpaque() {
+			if own := a.top(); own.compare(&top) > 0 {
+				top = own
+			}
+		}
+	}
+	return top
+}
+
+func (s *Sibling) isPlain() bool { return s.life == nil || s.life.step == 0 && !s.life.isMarked() }
+
+// hasPlainVersion reports whether only losers have a place that a plain version would leave out.
+func (v *view) hasPlainVersion() bool {
+	if v.cells == nil {
+		return v.winner.isPlain()
+	}
+	top := v.top()
+	return v.winner.base.compare(&top) >= 0 && !slices.ContainsFunc(v.cells, func(c cell) bool { return !c.isPlain() && (!c.beaten || top.isBlank()) })
+}
+
+func (v *view) lastStep() (step uint64) {
+	for i := range v.siblings {
+		step = max(step, v.siblings[i].life.orNone().step)
+	}
+	return step
+}
+
+// place sorts as the writes of a key follow each other. It is short for a cell on the top base.
+func (s *Sibling) place(top *base) string {
+	text, l := []byte("t"), s.life.orNone()
+	if own := s.top(); own.compare(top) != 0 {
+		text = appendSorting(text[:0], uint64(own.stamp), uint64(own.dot.Origin), own.dot.Seq, uint64(own.branch))
+	}
+	return string(appendSorting(text, l.step, s.increments(), uint64(s.Dot.Origin), s.Dot.Seq, l.end.marks, uint64(l.end.deadline)))
+}
+
+// appendSorting gives each number in hexadecimal, after one digit for its length.
+func appendSorting(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = strconv.AppendUint(strconv.AppendInt(b, int64(max(bits.Len64(n)-1, 0)/4), 16), n, 16)
+	}
+	return b
+}
+
+// sameVersion and version are plain, as a loser's always is.
 func (s *Sibling) sameVersion(t *Sibling) bool {
-	switch {
-	case s.base.compare(&t.base) != 0 || s.steps() != t.steps():
-		return false
-	case s.life.did(ended) || t.life.did(ended):
-		return s.life.did(ended) == t.life.did(ended)
-	case len(s.tallies) == 0 || len(t.tallies) == 0:
-		return len(s.tallies) == len(t.tallies)
-	}
-	return s.total() == t.total()
-}
-
-func (s *Sibling) steps() uint64 {
-	if s.base.kind != TypeString {
-		return s.base.extent().steps()
-	}
-	return s.increments() + s.life.changes()
+	return s.base.compare(&t.base) == 0 && s.increments() == t.increments() && (len(s.tallies) == 0 || s.total() == t.total())
 }
 
 func (s *Sibling) version() string {
-	if s.life.did(ended) {
-		return s.rank() + "-ended"
-	}
 	if len(s.tallies) == 0 {
-		return s.rank()
+		return s.versionWithoutTotal()
 	}
-	return s.rank() + "-" + string(s.total().appendText(nil))
+	return s.versionWithoutTotal() + "-" + string(s.total().appendText(nil))
 }
 
-func (s *Sibling) rank() string {
+func (s *Sibling) versionWithoutTotal() string {
 	var room [5 * 17]byte
-	return string(appendHex(s.base.appendPrefix(room[:0]), s.steps()))
+	return string(appendHex(append(s.base.appendPrefix(room[:0]), '-'), s.increments()))
 }
 
 func (a *base) appendPrefix(b []byte) []byte {
-	b = append(appendHex(b, a.rank()), '-')
-	b = appendHex(append(appendHex(b, uint64(a.dot.Origin)), '-'), a.dot.Seq)
-	if a.era != 0 {
-		b = appendHex(append(b, '.'), a.era) // a full stop sorts after a hyphen
+	b = a.rank().appendPrefix(b)
+	if a.branch != 0 {
+		b = appendHex(append(b, '.'), a.branch) // a full stop sorts after a hyphen
 	}
-	return append(b, '-')
+	return b
+}
+
+func (a rank) appendPrefix(b []byte) []byte {
+	b = append(appendHex(b, a.stamp), '-')
+	return appendHex(append(appendHex(b, uint64(a.dot.Origin)), '-'), a.dot.Seq)
 }
 
 // appendHex is %016x. Through fmt, versions took a hundredth of a busy mesh's processor time.

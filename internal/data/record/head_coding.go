@@ -1,0 +1,323 @@
+package record
+
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// The siblings that are no strings have a value that only these files read:
+//
+//	value   = headMark, role, and for a head: word, origins, tops, lives, removals
+//	word    = event, flags, the step's count and log; if a flag says so: deadline, setting, due
+//	tops    = top, its signer, pins, a bit for each type that has a top, and those
+//	life    = kind, flags, births, records, latest, wrote; by the flags: timers, passed, pinned, notice, adopts
+//	removal = kind, form, dot, signer, lives, held, lacked, under
+//
+// Stamps and times are distances from the sibling's stamp. Roles and flags have room for packed members.
+
+// headMark makes a text of such a value, so that no increment counts on one.
+const headMark = "\xff\x00"
+
+// AnyHead is the Value of every collection.
+const AnyHead = headMark + "\x00"
+
+// MayBeHead is false for nearly every value that is a string's. It saves a look at the state.
+func MayBeHead(value []byte) bool {
+	return len(value) > len(headMark) && string(value[:len(headMark)]) == headMark
+}
+
+// A role is what a sibling is for.
+type role byte
+
+const (
+	isString role = iota // or a cell or a tomb, in a row
+	isHead
+	isToken // of the hash that was born at its dot. Only the drop of that life replaces it
+	isHusk  // all that is left of a row
+)
+
+// role tells a token from a husk by its type, since neither has a value.
+func (s *Sibling) role() role {
+	switch {
+	case s.base.kind == TypeString:
+		return isString
+	case s.base.exists:
+		return isHead
+	case s.base.kind == TypeHash:
+		return isToken
+	}
+	return isHusk
+}
+
+func token(w Write) Sibling {
+	return Sibling{Write: w, base: base{dot: w.Dot, stamp: w.Stamp, kind: TypeHash}}
+}
+
+func husk(w Write) Sibling {
+	return Sibling{Write: w, base: base{dot: w.Dot, stamp: w.Stamp, kind: TypeSet}}
+}
+
+// A word is what the writer of a head saw of its collection.
+type word struct {
+	headView
+	sure bool
+	step step
+}
+
+// A step names the last write that an app could notice.
+type step struct {
+	count uint64 // the sum of its context
+	log   frontier.Origin
+}
+
+const (
+	wordExists = 1 << iota
+	wordSure
+	wordSetTimed
+	wordHasTimes
+)
+
+const (
+	lifeShows = 1 << iota
+	lifeLeapt
+	lifeHasTimers
+	lifeHasPassed
+	lifeIsPinned
+	lifeHasNotice
+	lifeAdopts
+	lifeUnknown
+)
+
+// A headCoder writes or reads the value of one head.
+type headCoder struct {
+	*Coder
+	stamp int64
+}
+
+// encodeHead gives the value of a head that is stamped so.
+func encodeHead(w *word, f *facts, stamp int64) []byte {
+	c := headCoder{appenders.Get().(*Coder), stamp}
+	defer appenders.Put(c.Coder)
+	c.Origins.reset()
+	hasTimes := w.deadline != 0 || w.due != 0
+	b := append(append(make([]byte, 0, 96), headMark...), byte(isHead), byte(w.event))
+	b = wire.AppendUint(b, flag(w.exists, wordExists)|flag(w.sure, wordSure)|flag(w.timed, wordSetTimed)|flag(hasTimes, wordHasTimes))
+	if b = wire.AppendFixed(wire.AppendUint(b, w.step.count), uint64(w.step.log)); hasTimes {
+		b = wire.AppendInt(wire.AppendUint(wire.AppendInt(b, w.deadline), uint64(w.setting)), w.due-w.deadline)
+	}
+	start := len(b)
+	b = c.appendTops(b, f)
+	b = wire.AppendUint(b, uint64(len(f.lives)))
+	for i := range f.lives {
+		b = c.appendLife(b, &f.lives[i])
+	}
+	b = wire.AppendUint(b, uint64(len(f.removals)))
+	for i := range f.removals {
+		b = c.appendRemoval(b, &f.removals[i])
+	}
+	var table [128]byte
+	return slices.Insert(b, start, c.Origins.Append(table[:0])...)
+}
+
+func readWord(a *Sibling) word { return cutWord(wire.NewReader(a.base.value), a) }
+
+func cutWord(r *wire.Reader, a *Sibling) (w word) {
+	r.Take(len(headMark) + 1)
+	w.kind, w.event = a.base.kind, Event(r.Byte())%Events
+	flags := r.Uint()
+	w.exists, w.sure, w.timed = flags&wordExists != 0, flags&wordSure != 0, flags&wordSetTimed != 0
+	if w.step = (step{r.Uint(), frontier.Origin(r.Fixed())}); flags&wordHasTimes != 0 {
+		w.deadline, w.setting = r.Int(), uint16(r.Uint())
+		w.due = w.deadline + r.Int()
+	}
+	if w.exists {
+		w.value = anyHead
+	}
+	return w
+}
+
+// readTops is readHead without the lives and removals.
+func readTops(a *Sibling) (f facts) {
+	r := wire.NewReader(a.base.value)
+	cutWord(r, a)
+	headCoder{&Coder{Origins: ReadTable(r)}, a.Stamp}.readTops(r, &f)
+	return f
+}
+
+// readHead gives facts that share no memory with the sibling. A value that is malformed has no life.
+func readHead(a *Sibling) (w word, f facts) {
+	r := wire.NewReader(a.base.value)
+	w = cutWord(r, a)
+	c := headCoder{&Coder{Origins: ReadTable(r)}, a.Stamp}
+	c.readTops(r, &f)
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		f.lives = append(f.lives, c.readLife(r))
+	}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		f.removals = append(f.removals, c.readRemoval(r))
+	}
+	if r.Done() != nil {
+		return word{}, facts{}
+	}
+	return w, f
+}
+
+func (c headCoder) appendTops(b []byte, f *facts) []byte {
+	b = c.appendPins(c.appendSigner(c.appendRank(b, f.top), f.topBy, c.stamp), f.pins, c.stamp)
+	var present uint64
+	for t, top := range f.tops {
+		present |= flag(top != rank{}, 1<<t)
+	}
+	b = wire.AppendUint(b, present)
+	for _, top := range f.tops {
+		if top != (rank{}) {
+			b = c.appendRank(b, top)
+		}
+	}
+	return b
+}
+
+func (c headCoder) readTops(r *wire.Reader, f *facts) {
+	f.top, f.topBy, f.pins = c.readRank(r), c.readSigner(r, c.stamp), c.readPins(r, c.stamp)
+	present := r.Uint()
+	for t := range f.tops {
+		if present&(1<<t) != 0 {
+			f.tops[t] = c.readRank(r)
+		}
+	}
+}
+
+func (c headCoder) appendLife(b []byte, l *headLife) []byte {
+	b = wire.AppendUint(append(b, byte(l.kind)), flag(l.shows, lifeShows)|flag(l.leapt, lifeLeapt)|flag(len(l.timers) > 0, lifeHasTimers)|
+		flag(l.passed != 0, lifeHasPassed)|flag(l.pinned != 0, lifeIsPinned)|flag(l.noticed(), lifeHasNotice)|flag(len(l.adopts) > 0, lifeAdopts))
+	b = wire.AppendUint(b, uint64(len(l.births)))
+	for _, birth := range l.births {
+		b = c.appendRank(b, birth)
+	}
+	if b = wire.AppendInt(c.appendRank(c.appendRecords(b, l.records), l.latest), l.wrote-c.stamp); len(l.timers) > 0 {
+		b = c.appendTimers(b, l.timers, l.names(), c.stamp)
+	}
+	if l.passed != 0 {
+		b = wire.AppendInt(b, l.passed-c.stamp)
+	}
+	if l.pinned != 0 {
+		b = wire.AppendInt(b, l.pinned-c.stamp)
+	}
+	if l.noticed() {
+		b = c.appendAnyDot(b, l.notice)
+	}
+	if len(l.adopts) > 0 {
+		b = c.appendRecords(b, l.adopts)
+	}
+	return b
+}
+
+func (c headCoder) readLife(r *wire.Reader) (l headLife) {
+	l.kind = Type(r.Byte())
+	flags := r.Uint()
+	l.shows, l.leapt = flags&lifeShows != 0, flags&lifeLeapt != 0
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		l.births = append(l.births, c.readRank(r))
+	}
+	if len(l.births) == 0 || l.kind >= Types || flags >= lifeUnknown {
+		r.Fail()
+	}
+	if l.records, l.latest, l.wrote = c.readRecords(r), c.readRank(r), c.stamp+r.Int(); flags&lifeHasTimers != 0 {
+		l.timers = c.readTimers(r, l.names(), c.stamp)
+	}
+	if flags&lifeHasPassed != 0 {
+		l.passed = c.stamp + r.Int()
+	}
+	if flags&lifeIsPinned != 0 {
+		l.pinned = c.stamp + r.Int()
+	}
+	if flags&lifeHasNotice != 0 {
+		l.notice = c.readAnyDot(r)
+	}
+	if flags&lifeAdopts != 0 {
+		l.adopts = c.readRecords(r)
+	}
+	return l
+}
+
+func (c headCoder) appendRemoval(b []byte, d *removal) []byte {
+	b = c.appendSigner(c.appendAnyDot(append(b, byte(d.kind), byte(d.form)), d.dot), d.by, c.stamp)
+	return c.appendRank(c.appendRecords(c.appendRecords(c.appendRecords(b, d.lives), d.held), d.lacked), d.under)
+}
+
+func (c headCoder) readRemoval(r *wire.Reader) removal {
+	d := removal{kind: Type(r.Byte()), form: removalForm(r.Byte()), dot: c.readAnyDot(r), by: c.readSigner(r, c.stamp),
+		lives: c.readRecords(r), held: c.readRecords(r), lacked: c.readRecords(r), under: c.readRank(r)}
+	if d.kind >= Types || d.form >= removalForms {
+		r.Fail()
+	}
+	return d
+}
+
+// appendAnyDot takes the zero Dot too.
+func (c *Coder) appendAnyDot(b []byte, d frontier.Dot) []byte {
+	return wire.AppendUint(wire.AppendUint(b, c.number(d.Origin)), d.Seq)
+}
+
+func (c *Coder) readAnyDot(r *wire.Reader) frontier.Dot {
+	return frontier.Dot{Origin: c.origin(r, r.Uint()), Seq: r.Uint()}
+}
+
+func (c headCoder) appendRank(b []byte, r rank) []byte {
+	return wire.AppendInt(c.appendAnyDot(b, r.dot), c.stamp-r.stamp)
+}
+
+func (c headCoder) readRank(r *wire.Reader) rank {
+	return rank{dot: c.readAnyDot(r), stamp: c.stamp - r.Int()}
+}
+
+func (c headCoder) appendRecords(b []byte, f frontier.Frontier) []byte {
+	b = wire.AppendUint(b, uint64(len(f)))
+	for _, r := range f {
+		b = wire.AppendUint(c.appendAnyDot(b, frontier.Dot{Origin: r.Origin, Seq: r.First}), r.Last-r.First)
+	}
+	return b
+}
+
+func (c headCoder) readRecords(r *wire.Reader) (f frontier.Frontier) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		first := c.readAnyDot(r)
+		next := frontier.Range{Origin: first.Origin, First: first.Seq, Last: first.Seq + r.Uint()}
+		if next.First == 0 || next.Last < next.First || len(f) > 0 && CompareDots(lastOf(f[len(f)-1]), first) >= 0 {
+			r.Fail()
+		}
+		f = append(f, next)
+	}
+	return f
+}
+
+// A membership is the life that a cell of a row belongs to. A tomb has none.
+type membership struct {
+	birth  frontier.Dot
+	pinned int64 // that of the life, when the cell was written
+}
+
+func (c *Coder) appendMembership(b []byte, m membership, of *Sibling) []byte {
+	head := c.number(m.birth.Origin)<<1 | flag(m.pinned != 0, 1)
+	if b = wire.AppendUint(wire.AppendUint(b, head), m.birth.Seq); m.pinned != 0 {
+		b = wire.AppendInt(b, of.Stamp-m.pinned)
+	}
+	return b
+}
+
+func (c *Coder) readMembership(r *wire.Reader, of *Sibling) (m membership) {
+	head := r.Uint()
+	if m.birth = (frontier.Dot{Origin: c.origin(r, head>>1), Seq: r.Uint()}); head&1 != 0 {
+		m.pinned = of.Stamp - r.Int()
+	}
+	if m.birth.Origin == 0 {
+		r.Fail()
+	}
+	return m
+}
+
+func (d Digest) withMembership(m membership) Digest {
+	return d.With(uint64(m.birth.Origin)).With(m.birth.Seq).With(uint64(m.pinned))
+}

@@ -1,0 +1,121 @@
+package record
+
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// A life that shows nothing stays until no island can bring it back: each node was never told of its birth, or has been heard with its notice.
+
+// A HeadLife is a life of a collection, as the chore that drops it sees it.
+type HeadLife struct {
+	Births frontier.Frontier // these may name other records too
+	Runs   bool
+	Notice frontier.Dot // zero unless it shows nothing
+}
+
+// Lives lists all that h has yet to drop.
+func (h *Head) Lives() (lives []HeadLife) {
+	for i := range h.lives {
+		l := &h.lives[i]
+		lives = append(lives, HeadLife{l.nameSet(), l.runs(), l.notice})
+	}
+	for i := range h.removals {
+		if r := &h.removals[i]; !h.hasLifeIn(r.lives) {
+			lives = append(lives, HeadLife{Births: r.lives, Notice: r.dot})
+		}
+	}
+	return lives
+}
+
+func (f *facts) hasLifeIn(births frontier.Frontier) bool {
+	return slices.ContainsFunc(f.lives, func(l headLife) bool {
+		return slices.ContainsFunc(l.births, func(b rank) bool { return births.Has(b.dot) })
+	})
+}
+
+// A Dropped names a life that may go, if it still has this notice. One write can give a notice to several.
+type Dropped struct{ Birth, Notice frontier.Dot }
+
+// Dropped is that of l.
+func (l HeadLife) Dropped() Dropped {
+	return Dropped{frontier.Dot{Origin: l.Births[0].Origin, Seq: l.Births[0].First}, l.Notice}
+}
+
+// DropOp asks a host to drop some lives of a key.
+func DropOp(key []byte, lives []Dropped) Op {
+	return Op{Kind: Tidy, Key: key, Value: wire.AppendList(nil, lives, func(d Dropped, b []byte) []byte { return d.Notice.Append(d.Birth.Append(b)) })}
+}
+
+// Drops is the reverse of DropOp. It is empty for any other Tidy.
+func (op *Op) Drops() []Dropped {
+	r := wire.NewReader(op.Value)
+	lives := wire.ReadList(r, func(r *wire.Reader) Dropped { return Dropped{frontier.ReadDot(r), frontier.ReadDot(r)} })
+	if r.Done() != nil {
+		return nil
+	}
+	return lives
+}
+
+// drop reports whether it has found any of some lives.
+func (n *headWrite) drop(lives []Dropped) bool {
+	var gone frontier.Frontier
+	for _, l := range n.Lives() {
+		own := n.lifeOf(l.Dropped().Birth)
+		if l.Notice != (frontier.Dot{}) && slices.Contains(lives, l.Dropped()) && (own == nil || !own.shows) {
+			gone = gone.Union(l.Births)
+		}
+	}
+	n.lives = slices.DeleteFunc(n.lives, func(l headLife) bool { return gone.Has(l.births[0].dot) })
+	n.removals = slices.DeleteFunc(n.removals, func(r removal) bool { return gone.Covers(r.lives) })
+	n.tokens = slices.DeleteFunc(n.tokens, gone.Has)
+	return len(gone) > 0
+}
+
+// keptLives is how many a head holds in full before it forgets any.
+const keptLives = 8
+
+// forget keeps the head of a key that is emptied or deleted all the time from growing until the next drop. It comes before a birth.
+// Any other island that has written the last life brings its own copy. So only the removal must stay, and this island's changes of deadline are lost.
+func (n *headWrite) forget() {
+	if len(n.lives) < keptLives {
+		return
+	}
+	l := n.lives[len(n.lives)-1]
+	birth := l.births[0]
+	if !l.noticed() || !l.runs() || len(l.births) > 1 || len(l.records) > 1 || len(l.adopts) > 0 {
+		return
+	}
+	i := slices.IndexFunc(n.removals, func(r removal) bool { return r.lives.Has(birth.dot) })
+	switch {
+	case i >= 0 && (len(n.untaken(&l)) > 0 || n.removals[i].under.compare(birth) >= 0), i < 0 && n.rivalTop(l.kind).compare(birth) >= 0:
+		return // some of its cells may be conflicts
+	case i < 0 && l.kind == TypeHash:
+		i, n.removals = len(n.removals), append(n.removals, removal{dot: l.notice, kind: l.kind, lives: l.nameSet(), form: vouches, by: signer{stamp: n.w.Stamp}})
+	}
+	n.lives, n.tokens = n.lives[:len(n.lives)-1], slices.DeleteFunc(n.tokens, l.has)
+	if i > 0 && n.absorbs(&n.removals[i], &n.removals[i-1]) {
+		n.removals = slices.Delete(n.removals, i-1, i)
+	}
+}
+
+// absorbs has the removal of a forgotten life stand for an earlier one too, if it can.
+func (n *headWrite) absorbs(r, earlier *removal) bool {
+	if r.kind != earlier.kind || r.form != earlier.form || len(r.lives) != 1 || len(earlier.lives) != 1 || len(earlier.lacked) > 0 {
+		return false
+	}
+	both := frontier.Range{Origin: r.lives[0].Origin, First: earlier.lives[0].First, Last: r.lives[0].Last}
+	others, lives := frontier.Of(upTo(frontier.Dot{Origin: both.Origin, Seq: r.dot.Seq})), frontier.Of(both)
+	if earlier.lives[0].Origin != both.Origin || both.First > both.Last || n.hasLifeIn(lives) || !slices.Equal(r.held.Minus(others), earlier.held.Minus(others)) {
+		return false
+	}
+	for i := range n.removals {
+		if between := &n.removals[i]; between != r && between != earlier && len(between.lives.Intersect(lives)) > 0 {
+			return false
+		}
+	}
+	r.lives, r.under = lives, earlier.under
+	return true
+}

@@ -1,0 +1,217 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
+
+// A headLife is one life of a collection, or several that an app's write has fused. Its slices are never changed in place.
+type headLife struct {
+	kind    Type
+	births  []rank            // sorted by dot, which is that of the first row. A cell names one
+	records frontier.Frontier // for each log, from its first write of the life to its last
+	adopts  frontier.Frontier // the records from before disk format 8 whose rows are its cells
+	timers  timers
+	latest  rank  // of its cells
+	pinned  int64 // the floor of the last edit that followed a doubt
+	wrote   int64 // when a member last changed, as a Clock's Now
+
+	passed int64 // a host has found that this deadline has come
+	leapt  bool  // but perhaps only by a clock's leap
+
+	// These two say something of the writer's rows. No row is judged by them.
+	shows  bool
+	notice frontier.Dot // a write after which it showed nothing, or zero
+
+	// These follow from the rest; see settle.
+	timer   timer
+	mayShow bool
+}
+
+// A removal is a DEL, or a SET, of the lives that it showed. It takes the cells that its host held, and in a hash it beats the others.
+type removal struct {
+	dot    frontier.Dot
+	by     signer
+	kind   Type
+	lives  frontier.Frontier // their births
+	held   frontier.Frontier
+	lacked frontier.Frontier // what else its head had seen
+	under  rank              // the cells up to this had been beaten before
+	form   removalForm
+}
+
+type removalForm uint8
+
+const (
+	takes       removalForm = iota
+	beatsLacked             // its host had too many of those rows to tell them from the rest, so all are conflicts
+	vouches                 // it takes nothing, and only stands for the tokens of hashes that were emptied; see forget
+	removalForms
+)
+
+// ranksByBirth is true of a type that is of no use in part.
+func (t Type) ranksByBirth() bool { return t == TypeHash || t == TypeStream }
+
+func (l *headLife) has(birth frontier.Dot) bool { return l.birth(birth) != nil }
+
+func (l *headLife) birth(name frontier.Dot) *rank {
+	for i := range l.births {
+		if l.births[i].dot == name {
+			return &l.births[i]
+		}
+	}
+	return nil
+}
+
+func (l *headLife) names() (births []frontier.Dot) {
+	for _, b := range l.births {
+		births = append(births, b.dot)
+	}
+	return births
+}
+
+func (l *headLife) nameSet() (births frontier.Frontier) {
+	for _, b := range l.births {
+		births = births.Add(only(b.dot))
+	}
+	return births
+}
+
+func (l *headLife) longest(held pins) timer {
+	if len(l.timers) == 0 && len(held) == 0 {
+		return timer{}
+	}
+	return l.timers.longest(l.names(), held)
+}
+
+func (l *headLife) runs() bool    { return !Due(l.timer.deadline, l.passed) }
+func (l *headLife) noticed() bool { return l.notice != frontier.Dot{} }
+
+// lapsed reports whether l has ended, though an island that did not know its deadline wrote it afterwards.
+func (l *headLife) lapsed() bool { return !l.runs() && (l.leapt || l.wrote >= l.timer.deadline) }
+
+func (l *headLife) showsBy(births []frontier.Dot) bool {
+	return l.mayShow && slices.ContainsFunc(births, l.has)
+}
+
+// touch puts the records of one log from a seq up to dot in l.
+func (l *headLife) touch(from uint64, dot frontier.Dot) {
+	for _, r := range l.records {
+		if r.Origin == dot.Origin {
+			from = min(from, r.First)
+		}
+	}
+	l.records, l.notice = l.records.Add(frontier.Range{Origin: dot.Origin, First: from, Last: dot.Seq}), frontier.Dot{}
+}
+
+// fuse makes one life of l and another, or takes in another copy of l.
+func (l *headLife) fuse(other *headLife) {
+	switch knows, known := l.records.Covers(other.records), other.records.Covers(l.records); {
+	case knows && known:
+		l.shows = l.shows || other.shows
+		if l.shows || !l.noticed() {
+			l.notice = frontier.Dot{}
+		}
+		if !l.shows && !l.noticed() {
+			l.notice = other.notice
+		}
+	case known && len(other.births) >= len(l.births):
+		l.shows, l.notice = other.shows, other.notice
+	case !knows || len(other.births) > len(l.births):
+		l.shows, l.notice = l.shows || other.shows, frontier.Dot{}
+	}
+	byDot := func(a, b rank) int { return CompareDots(a.dot, b.dot) }
+	l.births = slices.Compact(sortedTogether(l.births, other.births, byDot))
+	l.records, l.adopts, l.timers = l.records.Union(other.records), l.adopts.Union(other.adopts), l.timers.join(other.timers)
+	l.latest, l.pinned, l.wrote = l.latest.max(other.latest), max(l.pinned, other.pinned), max(l.wrote, other.wrote)
+	if other.passed >= l.passed {
+		l.passed, l.leapt = other.passed, other.leapt && (l.leapt || other.passed > l.passed)
+	}
+}
+
+// join takes in those of a concurrent head. f must have slices of its own.
+func (f *facts) join(other *facts) {
+	for t := range f.tops {
+		f.tops[t] = f.tops[t].max(other.tops[t])
+	}
+	if other.top.compare(f.top) > 0 {
+		f.top, f.topBy = other.top, other.topBy
+	}
+	f.pins = f.pins.join(other.pins)
+	for _, l := range other.lives {
+		f.add(l, func(own *headLife) bool {
+			return slices.ContainsFunc(l.births, func(b rank) bool { return own.has(b.dot) })
+		})
+	}
+	slices.SortFunc(f.lives, func(a, b headLife) int { return a.births[0].compare(b.births[0]) })
+	for _, r := range other.removals {
+		if i := slices.IndexFunc(f.removals, func(own removal) bool { return own.dot == r.dot }); i < 0 {
+			f.removals = append(f.removals, r)
+		} else if r.lives.Covers(f.removals[i].lives) { // it has taken in earlier ones; see forget
+			f.removals[i] = r
+		}
+	}
+	slices.SortFunc(f.removals, func(a, b removal) int { return cmp.Or(cmp.Compare(a.by.stamp, b.by.stamp), CompareDots(a.dot, b.dot)) })
+}
+
+// add puts a life last, in the place of those that it is fused with.
+func (f *facts) add(l headLife, fuses func(*headLife) bool) *headLife {
+	kept := f.lives[:0]
+	for i := range f.lives {
+		if own := &f.lives[i]; fuses(own) {
+			l.fuse(own)
+		} else {
+			kept = append(kept, *own)
+		}
+	}
+	f.lives = append(kept, l)
+	return &f.lives[len(f.lives)-1]
+}
+
+// untaken is the records of a life that may have cells which no removal has taken.
+func (h *Head) untaken(l *headLife) frontier.Frontier {
+	records := l.records
+	for i := range h.removals {
+		r := &h.removals[i]
+		if r.form != vouches && !slices.ContainsFunc(l.births, func(b rank) bool { return !r.lives.Has(b.dot) }) {
+			if records = records.Minus(r.held); r.form == beatsLacked {
+				records = records.Minus(r.lacked)
+			}
+		}
+	}
+	return records
+}
+
+// mayStand is false if all the cells of a life are beaten.
+func (h *Head) mayStand(l *headLife) bool {
+	if !l.kind.ranksByBirth() {
+		return l.latest.compare(h.rivalTop(l.kind)) > 0
+	}
+	return slices.ContainsFunc(l.births, func(b rank) bool { return h.stands(l, b, l.pinned) })
+}
+
+// stands reports whether the cells of a hash or a stream that have a birth and a pin are unbeaten.
+// A pin outranks a string only by voiding it, since that tells whose write the string was.
+func (h *Head) stands(l *headLife, birth rank, pinned int64) bool {
+	if birth.compare(h.tops[TypeString]) <= 0 || birth.max(rank{stamp: pinned}).compare(h.rivalTop(l.kind)) < 0 {
+		return false
+	}
+	return l.kind != TypeHash || !h.isDeleted(l, birth.dot, pinned)
+}
+
+// isDeleted reports whether a DEL beats the edits of a hash that have a pin. So does a drop, which only a writer that was written off can miss.
+func (h *Head) isDeleted(l *headLife, birth frontier.Dot, pinned int64) bool {
+	known := len(l.adopts) > 0 || slices.Contains(h.tokens, birth)
+	for i := range h.removals {
+		r := &h.removals[i]
+		if !r.lives.Has(birth) {
+			continue
+		}
+		if known = true; r.form != vouches && (r.by.stamp >= pinned || !h.pins.cover(r.by)) {
+			return true
+		}
+	}
+	return !known
+}

@@ -1,0 +1,354 @@
+package record
+
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
+
+// Each of these writes takes the state of a key, and a head of it that shows what the host's rows do. The result shares no memory with the state.
+
+// A headWrite is a head on its way to the log.
+type headWrite struct {
+	Head
+	old State
+	w   Write
+
+	replaces bool // the key's value, as a SET or DEL does
+	timed    bool // and gives it a deadline
+	unseen   bool // no app can notice it, so the version stays
+	strings  []Sibling
+	hidden   []Sibling
+	ties     frontier.Frontier
+}
+
+func (h *Head) write(s State, w Write) *headWrite {
+	w.Stamp = max(w.Stamp, s.Stamp())
+	n := &headWrite{Head: *h, old: s, w: w}
+	n.lives, n.removals, n.tokens = slices.Clone(h.lives), slices.Clone(h.removals), slices.Clone(h.tokens)
+	return n
+}
+
+// chore is write for a host's own record, which leaves the strings, the stamp and the ties as they are.
+func (h *Head) chore(s State, dot frontier.Dot) *headWrite {
+	n := h.write(s, Write{Dot: dot, Writer: s.lastHead().Writer})
+	n.strings, n.ties = s.only(func(a *Sibling) bool { return a.role() == isString }).siblings, s.TiesAt(dot, false)
+	n.tops[TypeString] = s.headStringTop()
+	return n
+}
+
+// headStringTop is the rank of a string as the heads of s hold it. Only an app's write raises that, since a pin may yet void the string.
+func (s State) headStringTop() (top rank) {
+	for i := range s.siblings {
+		if a := &s.siblings[i]; a.role() == isHead {
+			top = top.max(readTops(a).tops[TypeString])
+		}
+	}
+	return top
+}
+
+// lastHead is the head of s with the greatest base, with the ties of all.
+func (s State) lastHead() (last Sibling) {
+	var ties frontier.Frontier
+	for i := range s.siblings {
+		a := &s.siblings[i]
+		if a.role() != isHead {
+			continue
+		}
+		if ties = ties.Union(a.ties); last.role() != isHead || a.base.rank().compare(last.base.rank()) > 0 {
+			last = *a
+		}
+	}
+	last.ties = ties
+	return last
+}
+
+// by ends the part of an app's op that is the same for all.
+func (n *headWrite) by(op *Op) {
+	before := n.pins
+	n.pins = n.pins.after(op, n.longest(), n.timers())
+	for i := range before { // a pin stays for as long as it keeps edits from a DEL
+		if pin := before[i : i+1]; slices.ContainsFunc(n.removals, func(r removal) bool { return pin.cover(r.by) }) {
+			n.pins = n.pins.join(pin)
+		}
+	}
+	n.strings, n.hidden = n.old.stringsLeft(op, n.top, n.w.Dot)
+	last := n.old.lastHead()
+	n.ties = n.old.tiesAfter(op, n.w.Dot, &last)
+}
+
+func (n *headWrite) raise(to rank, op *Op) {
+	if to.compare(n.top) > 0 {
+		n.top, n.topBy = to, op.signer(n.w)
+	}
+}
+
+// fuseShown makes one life of those that show, which the records from a seq on have written.
+func (n *headWrite) fuseShown(from uint64) *headLife {
+	i := slices.IndexFunc(n.lives, func(l headLife) bool { return l.shows })
+	shown := n.lives[i]
+	n.lives = slices.Delete(n.lives, i, i+1)
+	l := n.add(shown, func(other *headLife) bool { return other.shows })
+	l.touch(from, n.w.Dot)
+	l.shows = true
+	return l
+}
+
+// state gives a notice to each life that is sure to show nothing, and ends the write.
+func (n *headWrite) state() (next State, hidden []Sibling) {
+	sure := n.Sure
+	n.settle()
+	sure = sure || len(n.Live) == 0
+	for i := range n.lives {
+		if l := &n.lives[i]; l.shows {
+			l.notice = frontier.Dot{}
+		} else if !l.noticed() && (sure || !l.mayShow) {
+			l.notice = n.w.Dot
+		}
+	}
+	last := n.old.lastHead()
+	said := word{headView: n.view(), sure: sure, step: step{log: n.w.Dot.Origin}}
+	for _, d := range mergeContexts(nil, n.old.context, []frontier.Dot{n.w.Dot}) {
+		said.step.count += d.Seq
+	}
+	if said.timed = n.timed; n.unseen && len(n.old.only(func(a *Sibling) bool { return a.role() == isHead }).siblings) == 1 {
+		was := readWord(&last)
+		said.step, said.event, said.timed = was.step, was.event, was.timed
+	}
+	head := Sibling{Write: n.w, base: base{dot: last.base.dot, stamp: last.base.stamp}, ties: n.ties}
+	if n.replaces || last.role() != isHead {
+		head.base.dot, head.base.stamp = n.w.Dot, n.w.Stamp
+	}
+	head.base.kind, head.base.exists, head.base.value = max(n.Type, TypeHash), true, encodeHead(&said, &n.facts, n.w.Stamp)
+	siblings := append(slices.Clip(n.strings), head)
+	for _, birth := range n.tokens {
+		if i := slices.IndexFunc(n.old.siblings, func(a Sibling) bool { return a.Dot == birth }); i >= 0 {
+			siblings = append(siblings, n.old.siblings[i])
+		} else {
+			siblings = append(siblings, token(Write{Dot: birth, Stamp: n.w.Stamp, Writer: n.w.Writer}))
+		}
+	}
+	return n.old.with(n.w.Dot, siblings...), n.hidden
+}
+
+// An Edit is what one command has done to the rows of a collection.
+type Edit struct {
+	Type  Type
+	First frontier.Dot // of its first entry, which is a row's. That names a life that it begins
+	Born  int64        // the stamp of that life. No cell of the edit has an earlier one
+	Event Event
+	Adds  bool  // it has written a cell
+	Now   int64 // as a Clock's
+	// Chore says that it is no app's command. Its cells then go into a life that shows, and it fuses none.
+	Chore bool
+	// Left says that a member shows afterwards, and Sure that no other life has one.
+	Left, Sure bool
+}
+
+// LeastStamp is the earliest that a command may have which writes rows of a type from the record at first on.
+func (h *Head) LeastStamp(t Type, first frontier.Dot) int64 {
+	if h.Exists && t.ranksByBirth() {
+		return 0
+	}
+	return Write{Dot: first}.above(h.rivalTop(t)).Stamp
+}
+
+// joins is the life of the cells that an edit writes. op is its Open.
+func (h *Head) joins(e *Edit, op *Op) membership {
+	if !h.Exists {
+		return membership{birth: e.First}
+	}
+	var pinned int64
+	for i := range h.lives {
+		if l := &h.lives[i]; l.shows {
+			pinned = max(pinned, l.pinned)
+		}
+	}
+	var newest rank
+	for i := range h.lives {
+		for _, b := range h.lives[i].births {
+			if l := &h.lives[i]; l.shows && (!l.kind.ranksByBirth() || h.stands(l, b, pinned)) {
+				newest = newest.max(b)
+			}
+		}
+	}
+	if e.Type.ranksByBirth() && op.Floor > newest.stamp {
+		pinned = max(pinned, op.Floor)
+	}
+	return membership{newest.dot, pinned}
+}
+
+// Edited is the write w that follows an edit's rows. op is its Open, as Timed gives it.
+func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []Sibling) {
+	n, in := h.write(s, w), h.joins(e, op)
+	by := *op
+	if n.event, n.Sure = e.Event.In(e.Type), e.Sure; e.Chore && h.Exists {
+		n = h.chore(s, w.Dot)
+		n.event = e.Event.In(e.Type)
+		n.lifeOf(in.birth).touch(e.First.Seq, w.Dot)
+		return n.state()
+	}
+	var l *headLife
+	switch {
+	case h.Exists:
+		l, by.Cond = n.fuseShown(e.First.Seq), Derived
+	case e.Adds:
+		l = n.begin(e, op)
+	default: // its tombs belong to no life
+		n.by(&by)
+		return n.state()
+	}
+	if l.wrote, l.shows = max(l.wrote, e.Now), e.Left; e.Adds {
+		if l.pinned = max(l.pinned, in.pinned); !e.Type.ranksByBirth() {
+			l.latest = n.w.rank()
+		}
+		n.tops[e.Type] = n.tops[e.Type].max(l.latest)
+		n.raise(l.latest, op)
+	}
+	l.timer = l.longest(n.pins)
+	n.by(&by)
+	return n.state()
+}
+
+func (n *headWrite) begin(e *Edit, op *Op) *headLife {
+	n.forget()
+	birth := rank{e.Born, e.First}
+	l := headLife{kind: e.Type, births: []rank{birth}, latest: birth, timers: firstTimers(e.First, op)}
+	if l.touch(e.First.Seq, n.w.Dot); e.Type == TypeHash {
+		n.tokens = append(n.tokens, e.First)
+	}
+	n.lives, n.replaces, n.timed = append(n.lives, l), true, len(l.timers) > 0
+	return &n.lives[len(n.lives)-1]
+}
+
+// Admits gives the result of a Set, Del, Incr or Expire on a key whose collection shows, and whether that is a write.
+func (h *Head) Admits(s State, op *Op) (r Result, writes bool) {
+	switch r.Existed = true; {
+	case op.WantOld || op.Kind == Incr || op.Cond == IfEqual:
+		r.Status = OtherType
+	case s.outdates(op):
+		r.Status = Outdated
+	case !op.allowed(anyHead, true):
+		r.Status = Skipped
+	case op.Kind == Expire && !op.retimes(h.Deadline()): // a PERSIST must beat the deadline of a write in doubt even so
+		r.Status = Skipped
+		return r, op.Timing == NoDeadline && (op.Cond == Always || op.Cond == Derived) && op.Floor > s.lastHead().base.stamp
+	}
+	return r, r.Status == Applied
+}
+
+// Deletes reports whether such a write leaves its key with no value.
+func (op *Op) Deletes() bool { return op.Kind == Del || op.Timing.Rule() == passed }
+
+// SetAfter is the Set op, for the state that Removed has made for it.
+func (h *Head) SetAfter(op Op) Op {
+	if op.Cond != Always {
+		op.Cond = Derived
+	}
+	if kept := h.longest(); op.Timing == KeepDeadline && kept.deadline != 0 {
+		op.Timing, op.Delta, op.setting = At, kept.deadline, kept.setting
+	}
+	return op
+}
+
+// Retimed is the write w of an Expire that gives a collection a deadline, or takes it away.
+func (h *Head) Retimed(s State, op *Op, w Write) (next State, hidden []Sibling) {
+	n := h.write(s, w)
+	l := n.fuseShown(w.Dot.Seq)
+	l.timers, n.event = l.timers.changed(l.names(), op, n.w), WasTimed
+	if l.timer = l.longest(nil); l.timer.deadline == 0 {
+		n.event = WasPersisted
+	} else if l.timer.deadline <= l.passed { // another clock has ended a life that was fused with it
+		l.passed = l.timer.deadline - 1
+	}
+	n.by(op)
+	return n.state()
+}
+
+// Unheld says which rows a host lacks, since a split has cut their merge short.
+type Unheld struct {
+	Records frontier.Frontier
+	// Mixed says that some of those rows have come even so, and that the host has not removed them one by one.
+	Mixed bool
+}
+
+// Removed is the write w that deletes a collection, for a Del or before a Set.
+func (h *Head) Removed(s State, op *Op, unheld Unheld, w Write) (next State, hidden []Sibling) {
+	n := h.write(s, w)
+	n.w = n.w.above(n.top)
+	l := n.fuseShown(w.Dot.Seq)
+	r := removal{dot: w.Dot, by: op.signer(n.w), kind: l.kind, held: h.past.Add(upTo(w.Dot)).Minus(unheld.Records),
+		lacked: h.past.Intersect(unheld.Records), under: h.rivalTop(l.kind)}
+	for _, b := range l.births {
+		if l.kind != TypeHash || !h.isDeleted(l, b.dot, l.pinned) {
+			r.lives = r.lives.Add(only(b.dot))
+		}
+	}
+	if unheld.Mixed {
+		r.form = beatsLacked
+	}
+	l.shows, n.Sure = false, n.Sure && len(r.lacked) == 0
+	n.removals, n.tokens = append(n.removals, r), slices.DeleteFunc(n.tokens, r.lives.Has)
+	n.event, n.replaces = WasDeleted, true
+	n.raise(n.w.rank(), op)
+	if s.Worn() { // it starts afresh
+		n.lives, n.removals, n.tokens, n.tops[TypeString] = nil, nil, nil, n.top
+	} else if op.Deletes() && op.Floor != 0 { // it cannot name the record of an uncertain add
+		n.tops[TypeString] = n.tops[TypeString].max(rank{stamp: min(op.Floor, n.w.Stamp)})
+	}
+	n.by(op)
+	return n.state()
+}
+
+// Ended is the record at dot that says which deadlines have come. It judges no row, so a renewal may yet bring any back.
+func (h *Head) Ended(s State, c Clock, dot frontier.Dot) State {
+	n := h.chore(s, dot)
+	n.unseen = true
+	for i := range n.lives {
+		l := &n.lives[i]
+		if !l.runs() || !Due(l.timer.deadline, c.Now) {
+			continue
+		}
+		if l.shows {
+			n.unseen, n.event = false, WasExpired
+		}
+		l.touch(dot.Seq, dot)
+		l.passed, l.leapt, l.shows = l.timer.deadline, c.leaptOver(l.timer), false
+	}
+	n.Sure = n.Sure && (n.unseen || len(n.Births()) == 0) // the others may have shown only as losers
+	next, _ := n.state()
+	return next
+}
+
+// Tended is the record at dot that says what h shows, and drops some lives. ok is false if that is no news.
+func (h *Head) Tended(s State, drops []Dropped, dot frontier.Dot) (next State, ok bool) {
+	n, was := h.chore(s, dot), s.Head()
+	if n.unseen = was.Agrees(h.Births()); !n.unseen {
+		n.event = WasDeleted
+	}
+	dropped := n.drop(drops)
+	unnoticed := func(l headLife) bool { return !l.shows && !l.noticed() && (h.Sure || !l.mayShow) }
+	if n.unseen && !dropped && !slices.ContainsFunc(n.lives, unnoticed) {
+		return s, false
+	}
+	if len(n.lives)+len(n.removals) == 0 && s.stringRank().compare(n.top) >= 0 { // the string says all that is left to say
+		return s.with(dot, n.strings...), true
+	}
+	next, _ = n.state()
+	return next, true
+}
+
+// maxHeadBytes leaves room for a merge to add as much again. It takes over a thousand islands' writes to fill.
+const maxHeadBytes = MaxValueBytes / 2
+
+// Worn reports whether s has a head that can hold no more.
+func (s State) Worn() bool {
+	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.role() == isHead && len(a.base.value) > maxHeadBytes })
+}
+
+func (f *facts) timers() (all timers) {
+	for i := range f.lives {
+		all = append(all, f.lives[i].timers...)
+	}
+	return all
+}

@@ -1,0 +1,252 @@
+package record
+
+import (
+	"bytes"
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
+
+// A fate is what a head makes of one sibling of a row.
+type fate uint8
+
+const (
+	rival   fate = iota // it is a tomb, or a cell that shows unless another rival beats it
+	dormant             // its life has ended, and a renewal may bring it back
+	overrun             // the same, but it is a conflict meanwhile
+	beaten              // for good, by another type or a hash's DEL. It is a conflict
+	removed             // for good, by a DEL that had it
+	dropped             // with its life
+	spent               // it is a husk
+)
+
+func (f fate) isDone() bool { return f >= beaten && f != spent }
+
+// placeOf finds the life of a cell, which is nil if that has been dropped.
+func (h *Head) placeOf(a *Sibling) (*headLife, rank) {
+	for i := len(h.lives) - 1; i >= 0; i-- {
+		l := &h.lives[i]
+		if b := l.birth(a.in.birth); b != nil {
+			return l, *b
+		} else if a.in == (membership{}) && l.adopts.Has(a.Dot) {
+			return l, l.births[0]
+		}
+	}
+	return nil, rank{}
+}
+
+// rankOf is that of a cell against other types.
+func rankOf(l *headLife, birth rank, a *Sibling) rank {
+	if l.kind.ranksByBirth() {
+		return birth.max(rank{stamp: a.in.pinned})
+	}
+	return a.rank()
+}
+
+func (r *removal) takes(a *Sibling, birth, own rank) bool {
+	return r.form != vouches && r.lives.Has(birth.dot) && r.held.Has(a.Dot) && own.compare(r.under) >= 0
+}
+
+// A write that is ahead of the head is a rival: the head that follows it will have it.
+func (h *Head) fateOf(a *Sibling) fate {
+	if a.role() != isString {
+		return spent
+	} else if !a.exists() || !h.past.Has(a.Dot) {
+		return rival
+	}
+	l, birth := h.placeOf(a)
+	if l == nil {
+		return dropped
+	}
+	own := rankOf(l, birth, a)
+	isBeaten := l.kind.ranksByBirth() && !h.stands(l, birth, a.in.pinned) || !l.kind.ranksByBirth() && own.compare(h.rivalTop(l.kind)) <= 0
+	for i := range h.removals {
+		r := &h.removals[i]
+		if r.takes(a, birth, own) {
+			return removed
+		}
+		isBeaten = isBeaten || r.form == beatsLacked && r.lives.Has(birth.dot) && r.lacked.Has(a.Dot)
+	}
+	switch {
+	case !l.runs() && !l.lapsed():
+		return dormant
+	case isBeaten:
+		return beaten
+	case !l.runs():
+		return overrun
+	}
+	return rival
+}
+
+func (h *Head) having(row State, f fate) State {
+	return row.only(func(a *Sibling) bool { return h.fateOf(a) == f })
+}
+
+// Shown is a row with only its rivals, and so is read as a string is. Nor does it have
+// a loser that says the same as its winner, unless the row is a field. For a stream's, see stream_rows.go.
+func (h *Head) Shown(t Type, row State) State {
+	return needed(t, h.recounted(h.having(row, rival)))
+}
+
+func needed(t Type, rivals State) State {
+	if t == TypeHash {
+		return rivals
+	}
+	return rivals.withoutNeedless(t)
+}
+
+func (s State) withoutEquals() State {
+	if !s.Forked() {
+		return s
+	}
+	winner := s.winner()
+	value, exists := winner.value(nil)
+	return s.only(func(a *Sibling) bool {
+		return a.base.compare(&winner.base) == 0 || len(a.tallies) > 0 || a.base.exists != exists || !bytes.Equal(a.base.value, value)
+	})
+}
+
+// recounted has increments count from nothing, if they followed a doubt and the write in doubt has removed what they were added to.
+func (h *Head) recounted(rivals State) State {
+	if len(h.pins) == 0 {
+		return rivals
+	}
+	rivals.siblings = slices.Clone(rivals.siblings)
+	for i := range rivals.siblings {
+		a := &rivals.siblings[i]
+		for j := range h.removals {
+			if r := &h.removals[j]; r.form != vouches && r.lives.Has(a.in.birth) && h.pins.cover(r.by) && a.floorFor(0) > r.by.stamp && a.restsWithin(r.held) {
+				*a = a.countedSince(r.by.stamp)
+			}
+		}
+	}
+	return rivals
+}
+
+// Lacks reports whether a row has a write that h has yet to hear of.
+func (h *Head) Lacks(row State) bool {
+	return slices.ContainsFunc(row.siblings, func(a Sibling) bool { return a.role() == isString && !h.past.Has(a.Dot) })
+}
+
+// A Judgement is what a head makes of a row.
+type Judgement struct {
+	Value []byte
+	Shows bool
+	Lives []frontier.Dot // the births of its rivals, if it shows
+	Hides bool           // it has other cells
+	Done  bool           // some of which a Tidy would remove
+	Waits []frontier.Dot // the births of those that can come back
+}
+
+// Judge appends the Lives to births. The Value may point into the row.
+func (h *Head) Judge(t Type, row State, births []frontier.Dot) (v Judgement) {
+	v.Value, v.Shows = h.Shown(t, row).Value(nil)
+	v.Lives = births
+	for i := range row.siblings {
+		a := &row.siblings[i]
+		switch f := h.fateOf(a); {
+		case f.isDone():
+			v.Hides, v.Done = true, true
+		case f == dormant, f == overrun:
+			_, birth := h.placeOf(a)
+			v.Hides, v.Waits = true, append(v.Waits, birth.dot)
+		case f == rival && v.Shows && a.exists():
+			birth := a.in.birth
+			if a.in == (membership{}) {
+				_, adopted := h.placeOf(a)
+				birth = adopted.dot
+			}
+			if !slices.Contains(v.Lives, birth) {
+				v.Lives = append(v.Lives, birth)
+			}
+		}
+	}
+	return v
+}
+
+// HasDeleted reports whether a row has only cells that can never show, and that are no conflicts.
+func (h *Head) HasDeleted(row State) bool {
+	return row.Written() && !slices.ContainsFunc(row.siblings, func(a Sibling) bool { return h.fateOf(&a) < removed })
+}
+
+// Lost lists the hidden writes of a row that belong in its history: those that are beaten
+// or overrun, and those that were conflicts already when their life was deleted or ended.
+func (h *Head) Lost(t Type, row State) (lost []Sibling) {
+	for i := range row.siblings {
+		if a := &row.siblings[i]; h.fateOf(a) == beaten || h.fateOf(a) == overrun {
+			lost = append(lost, *a)
+		}
+	}
+	for i := 0; len(row.siblings) > 1 && i < len(h.removals); i++ {
+		r := &h.removals[i]
+		lost = append(lost, h.lostAmong(t, row, r.held, func(a *Sibling) bool { return h.firstTakes(r, a) })...)
+	}
+	for i := 0; len(row.siblings) > 1 && i < len(h.lives); i++ {
+		if l := &h.lives[i]; !l.runs() {
+			lost = append(lost, h.lostAmong(t, row, l.records, func(a *Sibling) bool {
+				own, _ := h.placeOf(a)
+				return own == l && h.fateOf(a) == dormant
+			})...)
+		}
+	}
+	slices.SortFunc(lost, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
+	lost = slices.CompactFunc(lost, func(a, b Sibling) bool { return a.Dot == b.Dot })
+	for i, a := range lost {
+		lost[i] = a.lapsed(a.rank(), a.in.birth)
+	}
+	return lost
+}
+
+// lostAmong gives the losers among some cells of a row that were hidden together, and its tombs from some records.
+func (h *Head) lostAmong(t Type, row State, tombs frontier.Frontier, hidden func(*Sibling) bool) []Sibling {
+	rivals := row.only(func(a *Sibling) bool {
+		return a.role() == isString && (a.exists() && hidden(a) || !a.exists() && tombs.Has(a.Dot))
+	})
+	if !slices.ContainsFunc(rivals.siblings, func(a Sibling) bool { return a.exists() }) {
+		return nil
+	}
+	losers := needed(t, rivals).Losing()
+	return rivals.only(func(a *Sibling) bool { return among(losers)(a.Dot) }).siblings
+}
+
+// firstTakes reports whether a removal takes a cell, and knew of no other that does.
+func (h *Head) firstTakes(r *removal, a *Sibling) bool {
+	l, birth := h.placeOf(a)
+	if l == nil || !r.takes(a, birth, rankOf(l, birth, a)) {
+		return false
+	}
+	return !slices.ContainsFunc(h.removals, func(first removal) bool {
+		return first.dot != r.dot && (r.held.Has(first.dot) || r.lacked.Has(first.dot)) && first.takes(a, birth, rankOf(l, birth, a))
+	})
+}
+
+// MayHaveLosers is false if only a row with several siblings can have a conflict.
+func (h *Head) MayHaveLosers() bool {
+	for i := range h.lives {
+		if l := &h.lives[i]; (l.runs() || l.lapsed()) && h.mayHaveLost(l) {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *Head) mayHaveLost(l *headLife) bool {
+	untaken := len(h.untaken(l)) > 0
+	return untaken && l.lapsed() || slices.ContainsFunc(l.births, func(b rank) bool {
+		return untaken && (b.compare(h.rivalTop(l.kind)) <= 0 || l.kind == TypeHash && h.isDeleted(l, b.dot, 0)) ||
+			slices.ContainsFunc(h.removals, func(r removal) bool { return r.lives.Has(b.dot) && (r.form == beatsLacked || b.compare(r.under) < 0) })
+	})
+}
+
+// Unaged is State.Without for a row. Only a rival has lost to the others, so only that ages by them.
+func (h *Head) Unaged(t Type, row State, horizon Horizon) State {
+	if !row.Forked() {
+		return row
+	}
+	for _, f := range []fate{rival, removed} {
+		some := h.having(row, f)
+		kept := some.Without(horizon)
+		row = row.WithoutSiblings(func(d frontier.Dot) bool { return some.HasSibling(d) && !kept.HasSibling(d) })
+	}
+	return row
+}

@@ -1,0 +1,137 @@
+package record
+
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// An op on a row runs on its rivals, as on a string. What has expired stays beside its write, since a renewal may need that.
+
+// Hides reports whether Shown may differ from the row.
+func (h *Head) Hides(t Type, row State) bool {
+	return len(h.pins) > 0 || len(h.Shown(t, row).siblings) < len(row.siblings)
+}
+
+// WrittenAt reports whether the record at dot has made s.
+func (s State) WrittenAt(dot frontier.Dot) bool { return slices.Contains(s.context, dot) }
+
+// Rejoined is what the record at dot makes of a whole row, if its op has made next of the Shown part. open is the edit's Open.
+// The row may be zero unless h Hides some of it. The result shares no memory with that.
+func (h *Head) Rejoined(row, next State, e *Edit, open *Op, dot frontier.Dot) (_ State, hidden []Sibling) {
+	for i := range next.siblings {
+		if a := &next.siblings[i]; a.Dot == dot && a.exists() {
+			a.in, e.Adds = h.joins(e, open), true
+		}
+	}
+	w := Write{Dot: dot, Stamp: next.Stamp()}
+	kept, hidden := h.tidied(e.Type, row, w)
+	kept = slices.DeleteFunc(kept, func(a Sibling) bool { return h.fateOf(&a) == rival })
+	if len(kept) == 0 && next.Written() {
+		return next, hidden
+	}
+	return next.leaving(w, append(kept, next.siblings...)), hidden
+}
+
+// tidied gives the siblings of a row that are not done with, and those of its conflicts that are no rivals.
+func (h *Head) tidied(t Type, row State, w Write) (kept, hidden []Sibling) {
+	for i := range row.siblings {
+		if f := h.fateOf(&row.siblings[i]); !f.isDone() && f != spent {
+			kept = append(kept, row.siblings[i])
+		}
+	}
+	return kept, h.lostAt(t, row, w)
+}
+
+// lostAt is Lost, as the write w archives it.
+func (h *Head) lostAt(t Type, row State, w Write) (lost []Sibling) {
+	for _, a := range h.Lost(t, row) {
+		a = a.Clone()
+		a.loss.dot, a.loss.stamp = w.Dot, max(w.Stamp, a.Stamp)
+		lost = append(lost, a)
+	}
+	return lost
+}
+
+// leaving is the write w that replaces all of a row but some siblings. With none it leaves a marker, which beats nothing.
+func (s State) leaving(w Write, siblings []Sibling) State {
+	if len(siblings) == 0 {
+		w.Stamp = max(w.Stamp, s.Stamp())
+		return s.with(w.Dot, husk(w))
+	}
+	return s.with(w.Dot, siblings...)
+}
+
+// Tidy is the write w that rids a row of the cells that are done with, and archives those that are Lost.
+// next is zero if it has none to remove. Neither result shares memory with the row.
+func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
+	if !slices.ContainsFunc(row.siblings, func(a Sibling) bool { return h.fateOf(&a).isDone() }) {
+		return State{}, h.lostAt(t, row, w)
+	}
+	kept, hidden := h.tidied(t, row, w)
+	return row.leaving(w, kept), hidden
+}
+
+// HasRivalIn reports whether a row has a rival cell that one of some records has written.
+func (h *Head) HasRivalIn(row State, records frontier.Frontier) bool {
+	return slices.ContainsFunc(row.siblings, func(a Sibling) bool { return a.exists() && records.Has(a.Dot) && h.fateOf(&a) == rival })
+}
+
+// Taken is the write w that removes the rivals of a row as a DEL of its collection does, so that it beats nothing.
+func (h *Head) Taken(t Type, row State, w Write) (next State, hidden []Sibling) {
+	kept, hidden := h.tidied(t, row, w)
+	kept = slices.DeleteFunc(kept, func(a Sibling) bool { return a.exists() && h.fateOf(&a) == rival })
+	return row.leaving(w, kept), append(h.Shown(t, row).Clone().Losing(), hidden...)
+}
+
+// Displaced gives the value of a row as a conflict, for a write that replaces its collection.
+func (h *Head) Displaced(t Type, row State) (lost []Sibling) {
+	for _, a := range h.Shown(t, row).Clone().siblings {
+		if a.exists() {
+			lost = append(lost, a.lapsed(a.rank(), a.in.birth))
+		}
+	}
+	return lost
+}
+
+// WithoutDismissed is the record at dot that archives a row's loser of some version. Otherwise that would show once its winner had gone.
+// hidden is nil if the row's value rests on that loser.
+func (h *Head) WithoutDismissed(t Type, row State, version string, dot frontier.Dot) (next State, hidden []Sibling) {
+	losers := h.Shown(t, row).Losing()
+	for _, g := range group(losers) {
+		if g.version() != version {
+			continue
+		}
+		hidden = slices.DeleteFunc(losers, func(a Sibling) bool { return a.base.id() != g.base.id() })
+		rest := row.without(hidden)
+		if was, _ := h.Shown(t, row).Value(nil); h.Shown(t, rest).Meets(&Op{Cond: IfEqual, Match: was}) || was == nil {
+			return row.leaving(Write{Dot: dot}, rest.siblings), hidden
+		}
+	}
+	return row, nil
+}
+
+// OpenOp comes before so many ops on the rows of a key.
+func OpenOp(t Type, key []byte, rows int) Op {
+	return Op{Kind: Open, Key: key, Value: typeBytes[t : t+1], Delta: int64(rows) + 1}
+}
+
+var typeBytes = []byte{0, 1, 2, 3, 4}
+
+// Until has an Open give a deadline to its key, if that has no value.
+func (op *Op) Until(rule Timing, time int64) {
+	op.Value = wire.AppendInt([]byte{op.Value[0], byte(rule)}, time)
+}
+
+// Timed is op with that deadline in its own fields, for a host whose clock reads c.
+func (op Op) Timed(c Clock) Op {
+	r := wire.NewReader(op.Value)
+	r.Byte()
+	op.Timing, op.Delta = Timing(r.Byte()), r.Int()
+	op.On(c)
+	return op
+}
+
+// Opens is the type of an Open.
+func (op *Op) Opens() Type { return max(Type(wire.NewReader(op.Value).Byte())%Types, TypeHash) }

@@ -1,0 +1,318 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
+
+// A view is what the cells of a state come to. It depends on the state alone: no clock, and no order of merging.
+type view struct {
+	siblings []Sibling
+	// winner has the cells that show, folded into one. If none does, it has only the base that ranks highest. Do not change it.
+	winner *Sibling
+	// cells is sorted from the greatest base down. It is nil if the state has no sibling, or the winner alone.
+	cells []cell
+	lives []lifeView
+	// underHead says that a collection outranks them all.
+	underHead bool
+	// overrulesHead says that one would, but for a pin.
+	overrulesHead bool
+}
+
+// A cell is a sibling of a string or a row, with what has become of it.
+type cell struct {
+	*Sibling
+	life   *lifeView
+	void   bool // a pin has beaten it
+	beaten bool // by that, or by a greater base
+}
+
+func (c *cell) runs() bool  { return !c.life.ended && !c.isHusk() }
+func (c *cell) shows() bool { return c.runs() && !c.beaten }
+
+// A lifeView is the lives that some cells have fused.
+type lifeView struct {
+	life
+	timer timer
+	ended bool
+}
+
+var neverWritten Sibling
+
+func (s State) view() view {
+	switch {
+	case len(s.siblings) == 0:
+		return view{winner: &neverWritten}
+	case len(s.siblings) == 1 && !s.siblings[0].isOpaque():
+		return view{siblings: s.siblings, winner: &s.siblings[0]}
+	}
+	return s.fullView()
+}
+
+func (s State) fullView() view {
+	v := view{siblings: s.siblings, cells: make([]cell, 0, len(s.siblings))}
+	for i := range s.siblings {
+		if a := &s.siblings[i]; !a.isOpaque() && !a.life.isArchived() {
+			v.cells = append(v.cells, cell{Sibling: a})
+		}
+	}
+	slices.SortFunc(v.cells, func(a, b cell) int { return compareCells(a.Sibling, b.Sibling) })
+	headTop, headBy, headPins := s.headTop()
+	v.foldLives(headPins)
+	v.applyPins(headPins)
+	top := v.settle()
+	outranked := headTop.compare(top.rank()) > 0
+	if v.overrulesHead = outranked && v.beatsHead(headBy); outranked && !v.overrulesHead {
+		v.yieldTo(headTop)
+	} else {
+		v.fold(top)
+	}
+	return v
+}
+
+func (s State) winner() *Sibling { return s.view().winner }
+
+// foldLives finds the cells that share a life, and whether that has ended.
+func (v *view) foldLives(headPins pins) {
+	v.lives = make([]lifeView, len(v.cells))
+	timed := slices.ContainsFunc(v.cells, func(c cell) bool { return c.Sibling.life != nil })
+	for i := range v.cells {
+		c := &v.cells[i]
+		if c.life = &v.lives[i]; !timed {
+			continue
+		}
+		own := c.Sibling.life.orNone()
+		c.life.life = life{births: c.births(nil), timers: own.timers, pins: own.pins}
+		for _, earlier := range v.cells[:i] {
+			if other := earlier.life; other != c.life && slices.ContainsFunc(other.births, c.life.has) {
+				v.fuse(c.life, other)
+			}
+		}
+	}
+	for i := range v.lives {
+		if l := &v.lives[i]; len(l.births) > 0 {
+			l.timer = l.timers.longest(l.births, l.pins)
+			v.retime(l, headPins)
+			l.ended = v.hasEnded(l)
+		}
+	}
+}
+
+func (l *life) has(birth frontier.Dot) bool { return slices.Contains(l.births, birth) }
+
+func (l *life) add(other *life) {
+	l.births = slices.Compact(sortedTogether(l.births, other.births, CompareDots))
+	l.timers, l.pins = l.timers.join(other.timers), l.pins.join(other.pins)
+}
+
+func (v *view) fuse(into, other *lifeView) {
+	into.add(&other.life)
+	*other = lifeView{}
+	for i := range v.cells {
+		if v.cells[i].life == other {
+			v.cells[i].life = into
+		}
+	}
+}
+
+// cellsOf yields those of one life.
+func (v *view) cellsOf(l *lifeView) func(yield func(*cell) bool) {
+	return func(yield func(*cell) bool) {
+		for i := range v.cells {
+			if v.cells[i].life == l && !yield(&v.cells[i]) {
+				return
+			}
+		}
+	}
+}
+
+// retime gives a value in doubt the deadline that its app has since given the collection which that value replaces.
+// To beat it would leave nothing, since its write has taken the members.
+func (v *view) retime(l *lifeView, headPins pins) {
+	for _, p := range headPins {
+		for c := range v.cellsOf(l) {
+			if p.kind == afterRetime && p.beats(c.signer()) {
+				given := Op{Delta: p.timer.deadline, setting: p.timer.setting}
+				if given.Delta != 0 {
+					given.Timing = At
+				}
+				l.timers, l.timer = l.timers.changed(l.births, &given, Write{Dot: frontier.Dot{Origin: originNamed(2)}}), p.timer
+				break
+			}
+		}
+	}
+}
+
+// hasEnded reports whether the marks on the cells of l say all that its deadline does. If a merge
+// has brought a cell with none, or one that may have been written past that deadline, a host must look again.
+func (v *view) hasEnded(l *lifeView) bool {
+	passed, onlyHusks := false, true
+	for c := range v.cellsOf(l) {
+		if !c.Sibling.life.isMarked() {
+			return false
+		}
+		marked := c.Sibling.life.end.deadline
+		if marked > l.timer.deadline && c.Stamp >= l.timer.deadline && !c.isHusk() {
+			return false
+		}
+		passed, onlyHusks = passed || Due(l.timer.deadline, marked), onlyHusks && c.isHusk()
+	}
+	return passed || onlyHusks
+}
+
+// applyPins finds the cells that are writes in doubt, and have been overruled.
+func (v *view) applyPins(headPins pins) {
+	for i := range v.cells {
+		c := &v.cells[i]
+		c.void = slices.ContainsFunc(headPins, func(p pin) bool { return p.kind != afterRetime && p.beats(c.signer()) })
+		for _, lesser := range v.cells[i+1:] {
+			c.void = c.void || lesser.base.compare(&c.base) < 0 && slices.ContainsFunc(lesser.Sibling.life.orNone().pins, c.losesTo)
+		}
+	}
+}
+
+// losesTo is for the pin of a cell with a lesser base. Increments count on a value in doubt, and so beat it only if it had expired by then.
+func (c *cell) losesTo(p pin) bool {
+	if p.kind == afterCount {
+		t := c.life.timer
+		return c.base.exists && max(c.base.stamp, t.by.stamp) < p.values && Due(t.deadline, p.counted)
+	}
+	return p.beats(c.signer())
+}
+
+// voided reports whether a pin on another sibling of s beats a.
+func (s State) voided(a *Sibling) bool {
+	return slices.ContainsFunc(s.view().cells, func(c cell) bool { return c.void && c.Dot == a.Dot })
+}
+
+// beatsHead reports whether the collection that ranks highest is a write in doubt, and has been overruled.
+func (v *view) beatsHead(by signer) bool {
+	return slices.ContainsFunc(v.cells, func(c cell) bool {
+		return !c.beaten && slices.ContainsFunc(c.Sibling.life.orNone().pins, func(p pin) bool { return p.beats(by) })
+	})
+}
+
+// settle gives the greatest base, and finds the cells that do not count with it. An ended cell has its place too,
+// so a string's value is picked first, and then its deadline applies. A row comes here without its ended cells.
+func (v *view) settle() (top base) {
+	var first, set *cell // with the greatest base; with the greatest that counts and is not blank
+	for i := range v.cells {
+		c := &v.cells[i]
+		switch {
+		case c.void, c.base.isText() && slices.ContainsFunc(v.cells, func(count cell) bool { return count.hadSeen(c.base.dot) }):
+			c.beaten = true
+		case first == nil:
+			first, top = c, c.base.bare()
+		case set != nil:
+			c.beaten = c.base.compare(&set.base) != 0 && !c.hadSeen(set.base.dot)
+		default:
+			c.beaten = c.base.compare(&top) != 0 && !slices.ContainsFunc(v.cells[:i], func(blank cell) bool { return !blank.beaten && blank.follows(c.Sibling) })
+		}
+		if set == nil && !c.beaten && !c.base.isBlank() {
+			set = c
+		}
+	}
+	return top
+}
+
+// yieldTo follows settle if a collection ranks higher.
+func (v *view) yieldTo(head rank) {
+	v.underHead, v.winner = true, &Sibling{Write: Write{Dot: head.dot, Stamp: head.stamp}, base: base{dot: head.dot, stamp: head.stamp}}
+	for i := range v.cells {
+		v.cells[i].beaten = true
+	}
+	for i := range v.siblings {
+		if a := &v.siblings[i]; a.isOpaque() {
+			v.winner.ties = v.winner.ties.Union(a.ties)
+		}
+	}
+}
+
+// fold makes the winner.
+func (v *view) fold(top base) {
+	var last *cell // the latest write that shows
+	var fused life
+	for i := range v.cells {
+		c := &v.cells[i]
+		if !c.shows() {
+			continue
+		}
+		if last == nil {
+			v.winner = new(*c.Sibling)
+			if !c.base.exists && c.base.compare(&top) != 0 {
+				v.winner.base = top
+			}
+		} else {
+			v.winner.fold(c.Sibling)
+			v.winner.seeAlso(c.Sibling)
+		}
+		if fused.add(&c.life.life); v.winner.Dot == c.Dot {
+			last = c
+		}
+	}
+	if last == nil {
+		v.showNothing(top)
+		return
+	}
+	if v.winner.base.exists {
+		v.winner.saw = nil
+	}
+	fused.last, v.winner.base.aged = last.Sibling.life.orNone().last, false
+	wasText := v.winner.base.isText()
+	v.winner.life = nil
+	if v.countAfterDoubts(); wasText && !v.winner.base.isText() || fused.last == expired && v.winner.exists() {
+		fused = life{}
+	}
+	v.winner.setLife(fused)
+}
+
+func (s *Sibling) seeAlso(other *Sibling) {
+	if other.saw != nil {
+		s.saw = new(mergeContexts(nil, s.seen(), other.seen()))
+	}
+}
+
+// showNothing has the winner stand for the cells that have ended.
+func (v *view) showNothing(top base) {
+	v.winner = &Sibling{base: top}
+	for _, c := range v.cells {
+		if c.beaten {
+			continue
+		}
+		if c.rank().compare(v.winner.rank()) > 0 {
+			v.winner.Write, v.winner.life = c.Write, c.Sibling.life
+		}
+		if c.isHusk() && c.base.compare(&top) == 0 {
+			v.winner.base = c.base
+		}
+		v.winner.ties = v.winner.ties.Union(c.ties)
+	}
+}
+
+// due is the soonest deadline of the lives that show, or 0.
+func (v *view) due() (due int64) {
+	if v.cells == nil {
+		return v.winner.deadline()
+	}
+	for i := range v.cells {
+		if c := &v.cells[i]; c.shows() && c.life.timer.deadline != 0 {
+			due = min(cmp.Or(due, forever), c.life.timer.deadline)
+		}
+	}
+	return due
+}
+
+// stringRank is what the members of a collection under this key must be above.
+func (s State) stringRank() rank {
+	v := s.view()
+	if !v.underHead {
+		top, _, _ := s.headTop()
+		return v.winner.base.rank().max(top)
+	}
+	if i := slices.IndexFunc(v.cells, func(c cell) bool { return !c.void }); i >= 0 {
+		return v.cells[i].base.rank()
+	}
+	return rank{}
+}

@@ -1,18 +1,20 @@
 package order
 
 import (
+	"slices"
+
 	"atoll/internal/data/record"
 )
 
-// claim gives a write what keeps its session's SET from replacing a later increment; see record.Claim.
+// claim gives a write what keeps its session's write in doubt from undoing it; see record.Claim.
 func (s *sequencer) claim(st *step) {
 	turn, c := &s.turns.turn, &s.claiming
-	if s.doubt(&st.op); st.op.Kind != record.Incr {
-		st.op.Author = s.author(st.writer)
-		return
+	if s.mayTurnUp == nil {
+		s.mayTurnUp = func(c record.Claim) bool { return s.Roll.MayTurnUp(c.Node, c.Floor) }
 	}
-	if c.Open == nil {
-		c.Open = func(c record.Claim) bool { return s.Roll.MayTurnUp(c.Node, c.Floor) }
+	st.op.Author, st.op.Open, st.op.Gone = s.author(st.writer), s.mayTurnUp, s.Gone
+	if s.doubt(&st.op); st.op.Kind != record.Incr {
+		return
 	}
 	st.op.Claiming, c.New, c.Full = c, c.New[:0], false
 	if st.op.Floor != 0 {
@@ -35,26 +37,31 @@ func (s *sequencer) claim(st *step) {
 	}
 }
 
-// doubt gives an op the floor above its session's write in doubt.
+// doubt gives an op the floors above its session's write in doubt, and says whose write that may be.
 func (s *sequencer) doubt(op *record.Op) {
-	op.Floor, op.Pins = s.turns.overwriteOf(op.Key), true
-	if op.Floor != 0 && op.Kind == record.Expire || op.Kind == record.Incr && !record.IsRow(op.Key) || op.Merging == record.Amends {
-		if op.ValueFloor = s.turns.turn.Overwrites.OfValue(record.Owner(op.Key)); op.ValueFloor != 0 {
-			op.Doubter = s.turns.doubter()
+	turn := &s.turns.turn
+	if op.Floor, op.ValueFloor, op.Doubts = s.turns.overwriteOf(op.Key), 0, nil; len(turn.Overwrites) == 0 {
+		return
+	}
+	isRow := record.IsRow(op.Key)
+	if op.Floor != 0 && op.Kind == record.Expire || op.Kind == record.Incr && !isRow || op.Merging == record.Amends {
+		op.ValueFloor = turn.Overwrites.OfValue(record.Owner(op.Key))
+	}
+	floor := max(op.Floor, op.ValueFloor)
+	if floor == 0 || isRow && op.Merging != record.Amends {
+		return
+	}
+	// The node's own floors are for all its connections. It has shown them every write that it has confirmed.
+	op.Doubts = []record.Claim{{Node: s.turns.node, Floor: floor}}
+	for _, move := range turn.Left {
+		node := record.Writer(move.Key)
+		doubt := record.Claim{Author: s.author(node), Node: node, Floor: floor}
+		if move.Floor <= floor-turn.Life { // it left before the last doubt, and had its token by then
+			doubt.Node = 0
 		}
+		op.Doubts = append(op.Doubts, doubt)
 	}
-}
-
-// doubter is nil if the session's token may have forgotten a node that it used.
-func (t *turns) doubter() *record.Doubter {
-	if t.turn.Left.Full() {
-		return nil
-	}
-	d := record.DoubterOf(t.turn.Session, t.node)
-	for _, move := range t.turn.Left {
-		d = d.With(record.Writer(move.Key))
-	}
-	return &d
+	op.Doubts = slices.DeleteFunc(op.Doubts, func(c record.Claim) bool { return !s.Roll.MayTurnUp(c.Node, c.Floor) })
 }
 
 // author is that of the session's writes through a node.
@@ -70,7 +77,7 @@ func (s *sequencer) checkClaims(op *record.Op) {
 }
 
 func (s *sequencer) want(c record.NewClaim) {
-	if s.claiming.Open(c.Claim) {
+	if s.mayTurnUp(c.Claim) {
 		s.claiming.New = append(s.claiming.New, c)
 	}
 }

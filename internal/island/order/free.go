@@ -24,8 +24,8 @@ func (s *sequencer) raiseFloor(st *step) record.Result {
 
 // freedSince is for a key with no sibling. The store still has its marker if the batch that frees it is unsaved.
 func (s *sequencer) freedSince(key, version []byte) bool {
-	gone, _ := s.store.State(key).Gone()
-	return s.store.Floor().FreedSince(version, max(gone.Stamp, s.store.FreedAt(key)))
+	gone, _ := s.store.State(key).GoneSince()
+	return s.store.Floor().FreedSince(version, max(gone, s.store.FreedAt(key)))
 }
 
 // rescue archives an orphan.

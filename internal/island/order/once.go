@@ -121,7 +121,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		}
 	}
 	if done, ran := record.DoneBy(g.op, s.results[at:], s.stamp); ran && v == record.Ran {
-		counting.Into(&done, s.builder.Next().Seq, true)
+		counting.Into(&done, s.builder.Next().Seq)
 		if (len(steps) > 1 || steps[0].op.Kind >= record.Select) && !done.Fits() {
 			return false
 		}
@@ -147,7 +147,7 @@ func (s *sequencer) tellCounting(st *step) {
 		op = s.edited.op
 	}
 	if result.Status == record.Applied && op.Kind == record.Incr {
-		s.counting.Add(&op, s.pending.get(op.Key), s.builder.Next().Seq-1)
+		s.counting.Add(&op, s.pending.get(op.Key), frontier.Dot{Origin: s.next.Origin, Seq: s.builder.Next().Seq - 1})
 	} else if result.Status == record.Applied && op.Kind.MovesStock() && !s.countsOnceAnyway(&op) {
 		s.counting.AddMoves(op.Key, before.Ledger(), s.pending.get(op.Key).Ledger(), s.builder.Next().Seq-1)
 	}

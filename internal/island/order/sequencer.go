@@ -36,9 +36,6 @@ type sequencer struct {
 	indexes map[string]*draftIndex
 	fetches fetches
 
-	carriedOut uint64 // changes with each file that is made; see shelve
-	packsUntil int64  // by the clock, a file may yet be packed
-
 	streamEnds   map[string]*streamEnd
 	streamGrowth int // see weighRow
 
@@ -61,12 +58,10 @@ type sequencer struct {
 	refilled    frontier.Dot      // the entry after the last of unlessRefilled
 	firstDot    frontier.Dot      // of its entries
 
-	// Parting, which may be nil, gives 0 if every known node is in the island, and otherwise changes whenever one leaves.
-	Parting func() uint64
+	// Gone, which may be nil, says which ended lives no island can renew.
+	Gone record.Gone
 	// Carried, which may be nil, gives the records of the files that the island is taking in.
 	Carried func() frontier.Frontier
-	// Unheard, which may be nil, reports whether a node that has been away may have writes that have yet to come.
-	Unheard func() bool
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
 	// Scout must be set before a request that names Coming records.
@@ -76,8 +71,6 @@ type sequencer struct {
 	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
 	// Forgone, which may be nil, gives those that are out of the island or have been written off.
 	Forgone func(key []byte, records frontier.Frontier) frontier.Frontier
-	// Meeting, which may be nil, reports whether the store may have part of a log whose rest no request can name yet.
-	Meeting func() bool
 	// Torn must be set before a request that reads several keys.
 	Torn Torn
 	// Warn, which may be nil, tells the neighbours that a long turn is coming.
@@ -101,12 +94,13 @@ type sequencer struct {
 	fences       bool   // some request may be fenced
 
 	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
-	steps    []step
-	keys     [][]byte
-	results  []record.Result
-	loan     store.Loan
-	claiming record.Claiming
-	edited   step // what the last edit has become
+	steps     []step
+	keys      [][]byte
+	results   []record.Result
+	loan      store.Loan
+	claiming  record.Claiming
+	mayTurnUp func(record.Claim) bool
+	edited    step // what the last edit has become
 }
 
 func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
@@ -312,9 +306,6 @@ func (s *sequencer) run(st *step) record.Result {
 	case record.AddEntry, record.OnStream:
 		return s.runOnStream(st)
 	case record.Tidy:
-		if record.TopicOf(st.op.Key) == record.OfCarrying {
-			return s.noteCarriedOut(st)
-		}
 		return s.tidyHead(st)
 	case record.Append, record.SetRange, record.AddFloat, record.SetScore, record.AddScore:
 		return s.edit(st)
@@ -362,21 +353,14 @@ func (s *sequencer) run(st *step) record.Result {
 	}
 	s.claim(st)
 	st.op.Absent, st.op.RestsOn = s.absent(&st.op, state), s.restsOn(&st.op)
-	st.op.Under, st.op.Windows = s.floorFor(&st.op, state), true
-	if st.op.Kind == record.Incr && record.IsRow(st.op.Key) {
-		st.op.ClearedUpTo = s.opened.head.ClearedUpTo(s.next.Origin)
+	st.op.Under, st.op.KeepsRows = s.floorFor(&st.op, state), keepsRows
+	if st.op.On(s.clock); state.HasHead() && s.livingHead.Exists {
+		return s.runOnHead(st, state, w)
 	}
-	if st.op.Kind == record.Incr {
-		st.op.Parting = s.partingOfCounts()
-	}
-	st.op.On(s.clock)
-	st.op.KeepsRows, st.op.Unseen = keepsRows, s.unseen(st.op.Key, state)
 	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)
 	s.checkClaims(&st.op)
-	if hidden = s.unaged(state, hidden); keepsRows || s.spares(st, state) && state.Type() == record.TypeString {
+	if hidden = s.unaged(state, hidden); keepsRows || s.spares(st, state) {
 		hidden = append(hidden, state.Displaced(next)...)
-	} else if st.op.Unseen != nil { // with its head in the history, those rows are conflicts
-		hidden = append(hidden, state.Unvacated().Displaced(next)...)
 	}
 	s.add(st.op.Key, next, hidden)
 	return result

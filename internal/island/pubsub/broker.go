@@ -23,7 +23,6 @@ const (
 	sayAnswer
 	sayMessage
 	sayTaken // so many bytes of messages
-	sayStampedMessage
 )
 
 // topicsPerMessage keeps a list of the longest names within a link's limit.
@@ -34,7 +33,6 @@ type Links interface {
 	Send(peer string, class link.Class, msg []byte)
 	Queued(peer string, class link.Class) int
 	Unacked(peer string, class link.Class) int
-	Wire(peer string) uint8
 }
 
 // A Route is the node's way to its host.
@@ -42,8 +40,9 @@ type Route struct {
 	Open      bool   // there is a host, and a way to it
 	Parent    string // "" at the host
 	RoundTrip time.Duration
-	Epoch     uint64 // the number of the one that the node follows
-	Host      uint64 // the Boot of that one's host, or 0 with none
+	Radius    time.Duration // the longest round trip of any member
+	Epoch     uint64        // the number of the one that the node follows
+	Host      uint64        // the Boot of the elected node, or 0 with none
 }
 
 // A Broker is one node's part. It does no I/O, and is not safe for concurrent use.
@@ -57,22 +56,24 @@ type Broker struct {
 	Busy func() bool
 
 	route    Route
-	host     hostTerm
 	own, all interest
-	patterns patternIndex // of all
+	patterns patternIndex // of all, and of those that are fading
 	peers    []*peer
 	untold   map[Topic]bool // the parent has yet to hear their counts
 	asking
+	moves
+	meetings
 	budget              budget
 	published, answered uint64
-	lastStamp           Stamp             // of this node's messages
-	seen                map[uint64]uint64 // the last message, by its publisher's boot
+	lastStamp           Stamp // of this node's messages
 }
 
 // A peer is a neighbour that has had to do with messages.
 type peer struct {
-	id    string
-	below interest
+	id          string
+	below       interest
+	fading      interest      // lately below it
+	parentUntil time.Duration // it was lately this node's parent
 	inbound
 	outbox
 }
@@ -94,11 +95,15 @@ func (b *Broker) change(part *interest, t Topic, by int) {
 		b.all.add(t, by)
 		b.mustTell(t)
 	}
+	b.index(t)
+}
+
+func (b *Broker) index(t Topic) {
 	if t.Kind == Pattern {
 		if b.patterns == nil {
 			b.patterns = patternIndex{}
 		}
-		b.patterns.set(t.Name, b.all.count(t) != 0)
+		b.patterns.set(t.Name, b.all.count(t)+b.fading.count(t) != 0)
 	}
 }
 
@@ -109,15 +114,20 @@ func (b *Broker) mustTell(t Topic) {
 	b.untold[t] = true
 }
 
-func (b *Broker) forget(p *peer) {
-	for _, t := range p.below.topics() {
-		b.change(&p.below, t, -p.below.count(t))
+// setBelow takes a peer's count of a topic.
+func (b *Broker) setBelow(now time.Duration, p *peer, t Topic, count int) {
+	if count == 0 && p.below.count(t) > 0 {
+		b.startFade(now, p, t)
 	}
+	b.change(&p.below, t, count-p.below.count(t))
 }
 
 // LinkDown drops a peer's subscriptions, and the messages that wait for it.
 func (b *Broker) LinkDown(id string) {
-	b.forget(b.peer(id))
+	gone := b.peer(id)
+	for _, t := range gone.below.topics() {
+		b.change(&gone.below, t, -gone.below.count(t))
+	}
 	b.peers = slices.DeleteFunc(b.peers, func(p *peer) bool { return p.id == id })
 	if b.route.Parent == id {
 		b.route = Route{}
@@ -127,6 +137,7 @@ func (b *Broker) LinkDown(id string) {
 // Step sends all that is due, and returns when it must next be called.
 func (b *Broker) Step(now time.Duration, route Route) (next time.Duration) {
 	if route.Parent != b.route.Parent {
+		b.move(now)
 		if b.route.Parent != "" {
 			b.Links.Send(b.route.Parent, link.Write, begin(sayLeft))
 		}
@@ -134,14 +145,15 @@ func (b *Broker) Step(now time.Duration, route Route) (next time.Duration) {
 			b.mustTell(t)
 		}
 	}
-	b.host.follow(route)
 	if route != b.route {
-		b.route, b.asked = route, 0
+		b.route, b.asked, b.meetAt = route, 0, now
 	}
+	b.endFades(now)
 	b.tellParent()
+	meetAt := b.meetHost(now)
 	b.reviewQuestions(now)
 	next = b.work(now)
-	next = min(next, b.reviewAt())
+	next = min(next, meetAt, b.reviewAt())
 	for _, p := range b.peers {
 		b.flush(p)
 	}
@@ -170,11 +182,13 @@ func (b *Broker) Message(now time.Duration, from string, msg []byte) error {
 	case sayCounts:
 		for range r.Count() {
 			if t, count := readTopic(r), int(r.Uint()); r.Err() == nil {
-				b.change(&p.below, t, count-p.below.count(t))
+				b.setBelow(now, p, t, count)
 			}
 		}
 	case sayLeft:
-		b.forget(p)
+		for _, t := range p.below.topics() {
+			b.setBelow(now, p, t, 0)
+		}
 	case sayQuestion:
 		if q := readQuestion(r); r.Err() == nil {
 			p.questions = append(p.questions, heldQuestion{question: q, since: now})
@@ -183,8 +197,8 @@ func (b *Broker) Message(now time.Duration, from string, msg []byte) error {
 		if t, a := readTrip(r), readAnswer(r); r.Err() == nil {
 			b.passDown(now, t, a)
 		}
-	case sayMessage, sayStampedMessage:
-		if m := readMessage(r, what == sayStampedMessage); r.Err() == nil {
+	case sayMessage:
+		if m := readMessage(r); r.Err() == nil {
 			p.messages = append(p.messages, heldMessage{message: m, bytes: len(msg)})
 		}
 	case sayTaken:

@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -19,6 +20,7 @@ type island struct {
 	now     time.Duration
 	nodes   []*node
 	carried map[string]int // bytes of messages, by "from>to"
+	delays  map[[2]string]time.Duration
 }
 
 type node struct {
@@ -29,7 +31,6 @@ type node struct {
 	out    []packet
 	got    []string
 	since  Stamp // of its subscription
-	old    bool  // it speaks the wire of release 0.4.0
 	parcel int   // bytes that wait ahead of its messages
 	stuck  bool  // its messages do not leave
 }
@@ -38,17 +39,11 @@ type packet struct {
 	to    string
 	class link.Class
 	msg   []byte
+	due   time.Duration
 }
 
 func (n *node) Send(to string, class link.Class, msg []byte) {
-	n.out = append(n.out, packet{to, class, msg})
-}
-
-func (n *node) Wire(id string) uint8 {
-	if i, _ := strconv.Atoi(id); n.old || n.island.nodes[i].old {
-		return stampedWire - 1
-	}
-	return stampedWire
+	n.out = append(n.out, packet{to, class, msg, n.island.now + n.island.delays[[2]string{n.id, to}]})
 }
 
 // A stuck link is a long one: what it has yet to deliver is in the air, and not in its queue.
@@ -79,12 +74,27 @@ func newIsland(t *testing.T, parents ...string) *island {
 	return is
 }
 
+// root is the boot of the node that its parents lead to, unless its route names one.
+func (n *node) root() uint64 {
+	at := n
+	for range n.island.nodes {
+		if at.route.Parent == "" || at.route.Host != 0 {
+			return cmp.Or(at.route.Host, at.Boot)
+		}
+		i, _ := strconv.Atoi(at.route.Parent)
+		at = n.island.nodes[i]
+	}
+	return 0
+}
+
 func (n *node) step() {
-	n.Step(n.island.now, n.route)
+	route := n.route
+	route.Host = n.root()
+	n.Step(n.island.now, route)
 	out := n.out
 	n.out = nil
 	for _, p := range out {
-		if p.class == link.Backlog && n.stuck {
+		if p.class == link.Backlog && n.stuck || n.island.now < p.due {
 			n.out = append(n.out, p)
 			continue
 		}
@@ -129,7 +139,7 @@ func TestAMessageCrossesOnlyLinksThatLeadToASubscriber(t *testing.T) {
 	is.nodes[3].Subscribe(Topic{Channel, "near"}, 2)
 	is.nodes[5].Subscribe(Topic{Pattern, "f*"}, 1)
 	is.run(time.Second)
-	for channel, want := range map[string]string{"near": "2 map[1>3:29 2>1:29]", "far": "1 map[0>4:28 1>0:28 2>1:28 4>5:28]", "none": "0 map[]"} {
+	for channel, want := range map[string]string{"near": "2 map[1>3:30 2>1:30]", "far": "1 map[0>4:29 1>0:29 2>1:29 4>5:29]", "none": "0 map[]"} {
 		clear(is.carried)
 		count := is.nodes[2].publish(channel, "x")
 		is.run(time.Second)
@@ -251,17 +261,15 @@ func TestASubscriptionSkipsOnlyTheMessagesFromBeforeIt(t *testing.T) {
 				n.route.Epoch++
 			}
 		}},
-		{"a relay of the last release", "[before after]", nil},
 	} {
 		is := newIsland(t, "", "0", "1", "0")
 		publisher, relay, far := is.nodes[3], is.nodes[1], is.nodes[2]
-		relay.old, relay.stuck = c.change == nil, true
+		relay.stuck = true
 		far.Subscribe(Topic{Name: "c"}, 1)
 		is.run(time.Second)
 		publisher.publish("c", "before")
-		if is.run(time.Second); c.change != nil {
-			c.change(is.nodes)
-		}
+		is.run(time.Second)
+		c.change(is.nodes)
 		far.resubscribe()
 		publisher.publish("c", "after")
 		relay.stuck = false
@@ -314,11 +322,11 @@ func TestAMessageThatWaitsForALinkCrossesNoSplit(t *testing.T) {
 	}
 }
 
-func TestAMessageThatOvertakesItsHostsOpeningWaitsForIt(t *testing.T) {
+func TestAMessageThatOvertakesItsHostsOpeningIsDelivered(t *testing.T) {
 	is := newIsland(t, "", "0")
 	host, late := is.nodes[0], is.nodes[1]
 	host.route.Host, host.route.Epoch = 1, 5
-	late.route = Route{Parent: "0", Host: 9, Epoch: 4}
+	late.route = Route{Parent: "0", Host: 1, Epoch: 4}
 	late.Subscribe(Topic{Name: "c"}, 1)
 	is.run(time.Second)
 	count := host.publish("c", "early")
@@ -328,31 +336,30 @@ func TestAMessageThatOvertakesItsHostsOpeningWaitsForIt(t *testing.T) {
 	expect(t, "receivers and messages", fmt.Sprint(*count, late.got), "1 [early]")
 }
 
-// Node 2 is apart when the message is published. See journal/bugs/queued-messages-crossed-a-split.md.
-func TestOpenAQueuedMessageCrossesASplitWithNoStampOrNoOtherHost(t *testing.T) {
-	for name, c := range map[string]struct {
-		oldRelay bool
-		apart    Route
-	}{"through the last release": {true, Route{Open: true, Host: 3, Epoch: 2}}, "to a node that had no host": {}} {
+// Node 2 is alone when the message is published. The others may keep their epoch through its return.
+func TestAQueuedMessageMissesANodeThatHadNoHost(t *testing.T) {
+	for _, epoch := range []uint64{1, 5} {
 		is := newIsland(t, "", "0", "1")
 		host, relay, far := is.nodes[0], is.nodes[1], is.nodes[2]
 		for _, n := range is.nodes {
-			n.route.Host, n.route.Epoch = 1, 1
+			n.route.Epoch = 1
 			n.Subscribe(Topic{Name: "c"}, 1)
 		}
-		relay.old = c.oldRelay
 		is.run(time.Second)
-		far.route, host.stuck = c.apart, true
+		far.route, host.stuck = Route{Epoch: 1}, true
 		far.LinkDown("1")
+		far.Keep(func(boot uint64) bool { return boot == far.Boot })
 		relay.LinkDown("2")
 		is.run(time.Second)
 		host.publish("c", "apart")
 		is.run(time.Second)
-		far.route = Route{Open: true, Parent: "1", Host: 1, Epoch: 5}
-		host.route.Epoch, relay.route.Epoch = 5, 5
+		far.route = Route{Open: true, Parent: "1", Epoch: epoch}
+		host.route.Epoch, relay.route.Epoch = epoch, epoch
 		is.run(time.Second)
+		host.publish("c", "together")
 		host.stuck = false
 		is.run(time.Second)
-		expect(t, name+" (if none came, make this a plain test and remove the known issue)", far.got, "[apart]")
+		expect(t, "its own side", relay.got, "[apart together]")
+		expect(t, "the other side", far.got, "[together]")
 	}
 }

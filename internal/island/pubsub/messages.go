@@ -25,24 +25,17 @@ type message struct {
 	to           Topic
 	payload      []byte
 	stamp        Stamp
+	detour       bool // it has passed where the tree is changing; see moves.go
 }
 
-func (m message) encode(stamped bool) []byte {
-	msg := slices.Grow(begin(sayMessage), 48+len(m.to.Name)+len(m.payload))
-	if stamped {
-		msg[1] = sayStampedMessage
-		msg = m.stamp.append(msg)
-	}
+func (m message) encode() []byte {
+	msg := m.stamp.append(slices.Grow(begin(sayMessage), 64+len(m.to.Name)+len(m.payload)))
 	msg = wire.AppendUint(wire.AppendUint(wire.AppendFixed(msg, m.boot), m.number), m.ups)
-	return append(m.to.append(msg), m.payload...)
+	return append(m.to.append(wire.AppendBool(msg, m.detour)), m.payload...)
 }
 
-func readMessage(r *wire.Reader, stamped bool) message {
-	var stamp Stamp
-	if stamped {
-		stamp = readStamp(r)
-	}
-	return message{r.Fixed(), r.Uint(), r.Uint(), readTopic(r), r.Rest(), stamp}
+func readMessage(r *wire.Reader) message {
+	return message{stamp: readStamp(r), boot: r.Fixed(), number: r.Uint(), ups: r.Uint(), detour: r.Bool(), to: readTopic(r), payload: r.Rest()}
 }
 
 // An outbox holds the messages for one link.
@@ -56,34 +49,55 @@ type outbox struct {
 }
 
 // spread sends a message every way that leads to a subscriber, but the way that it came.
-func (b *Broker) spread(m message, patterns []string, from *peer) {
-	if b.budget.left -= itemSteps + nameSteps*len(b.peers); m.number <= b.seen[m.boot] { // the tree has changed under it
+func (b *Broker) spread(now time.Duration, m message, patterns []string, from *peer) {
+	b.budget.left -= itemSteps + nameSteps*len(b.peers)
+	m.detour = m.detour || from != nil && now < b.movingUntil
+	if !b.admit(now, m, patterns) {
 		return
 	}
-	if b.host.excludes(m.stamp) {
-		return
-	}
-	if b.seen == nil {
-		b.seen = map[uint64]uint64{}
-	}
-	b.seen[m.boot] = m.number
-	if n := b.receivers(&b.own, m.to, patterns); n > 0 {
-		b.budget.left -= receiverSteps * n
-		b.Deliver(m.to, patterns, m.payload, m.stamp.in(b.route.Epoch))
-	}
-	if m.ups > 0 && b.route.Parent != "" {
-		m.ups--
-		b.enqueue(b.peer(b.route.Parent), m.encode(b.readsStamps(b.route.Parent)))
+	m.detour = m.detour || now < b.movingUntil
+	if m.ups > 0 {
+		b.sendUp(now, m)
 	}
 	m.ups = 0
 	var msg []byte
 	for _, p := range b.peers {
-		if p != from && b.receivers(&p.below, m.to, patterns) > 0 {
-			if stamped := b.readsStamps(p.id); msg == nil || stamped != (msg[1] == sayStampedMessage) {
-				msg = m.encode(stamped)
+		switch {
+		case p == from:
+		case b.receivers(&p.below, m.to, patterns) > 0:
+			if msg == nil {
+				msg = m.encode()
 			}
 			b.enqueue(p, msg)
+		case b.receivers(&p.fading, m.to, patterns) > 0:
+			late := m
+			late.detour = true
+			b.enqueue(p, late.encode())
 		}
+	}
+}
+
+// sendUp takes a detour all the way to the host, since its hops may have been counted on another path.
+func (b *Broker) sendUp(now time.Duration, m message) {
+	if !m.detour {
+		m.ups--
+	}
+	msg := m.encode()
+	if b.route.Parent != "" {
+		b.enqueue(b.peer(b.route.Parent), msg)
+	}
+	for _, p := range b.peers {
+		if now < p.parentUntil && p.id != b.route.Parent {
+			b.enqueue(p, msg)
+		}
+	}
+}
+
+// deliver gives a message to this node's own subscribers, if it was published in their island.
+func (b *Broker) deliver(m message, patterns []string) {
+	if n := b.receivers(&b.own, m.to, patterns); n > 0 && b.sharedIsland(m.stamp) {
+		b.budget.left -= receiverSteps * n
+		b.Deliver(m.to, patterns, m.payload, m.stamp.in(b.route.Epoch))
 	}
 }
 

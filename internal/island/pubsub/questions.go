@@ -27,6 +27,7 @@ const (
 	Count               // the subscriptions to each topic
 	List                // the names of the one topic's kind that match it; no count, or 1 if they are too many
 	Totals              // the number of patterns, and the weight of all topics
+	meet                // only a stamp, which a node gives even before its epoch opens
 )
 
 // A Question is a PUBLISH, or asks who subscribes. Its answer also shows that this node's earlier subscriptions are in force.
@@ -93,11 +94,7 @@ func readQuestion(r *wire.Reader) question {
 }
 
 func readAnswer(r *wire.Reader) *Answer {
-	a := &Answer{Counts: wire.ReadList(r, (*wire.Reader).Uint), Names: wire.ReadList(r, (*wire.Reader).Text)}
-	if r.Len() > 0 {
-		a.Stamp = readStamp(r)
-	}
-	return a
+	return &Answer{wire.ReadList(r, (*wire.Reader).Uint), wire.ReadList(r, (*wire.Reader).Text), readStamp(r)}
 }
 
 // Ask takes a question, which goes at the next Step.
@@ -163,7 +160,7 @@ func (b *Broker) askNext(now time.Duration) bool {
 }
 
 // endNext ends the first question, and reports false if that must wait for something else than a Step.
-func (b *Broker) endNext() bool {
+func (b *Broker) endNext(now time.Duration) bool {
 	if len(b.questions) == 0 || b.questions[0].answer == nil {
 		return false
 	}
@@ -177,7 +174,7 @@ func (b *Broker) endNext() bool {
 			return false
 		}
 		b.published++
-		b.spread(message{b.Boot, b.published, q.ups, to, q.Payload, b.stampOwn(q.answer.Stamp)}, patterns, nil)
+		b.spread(now, message{boot: b.Boot, number: b.published, ups: q.ups, to: to, payload: q.Payload, stamp: b.stampOwn(q.answer.Stamp)}, patterns, nil)
 	}
 	b.questions[0], b.questions, b.asked = nil, b.questions[1:], max(0, b.asked-1)
 	b.budget.left -= itemSteps
@@ -194,7 +191,7 @@ func (b *Broker) passUp(now time.Duration, q question, s *search, from *peer) bo
 	if b.budget.left -= itemSteps + receiverSteps*len(q.topics); from != nil {
 		q.path = append(q.path, from.id)
 	}
-	if marksPath && b.receivers(&b.all, q.topics[0], s.found) > b.receivers(&from.below, q.topics[0], s.found) {
+	if marksPath && b.wantedBeside(from, q.topics[0], s.found) {
 		q.ups = uint64(len(q.path))
 	}
 	switch {
@@ -202,10 +199,16 @@ func (b *Broker) passUp(now time.Duration, q question, s *search, from *peer) bo
 	case b.route.Parent != "":
 		b.tellParent()
 		b.Links.Send(b.route.Parent, link.Write, wire.AppendList(append(q.append(begin(sayQuestion)), byte(q.verb)), q.topics, Topic.append))
-	case b.route.Open:
+	case b.route.Open || q.verb == meet:
 		b.passDown(now, q.trip, b.answer(q, s))
 	}
 	return true
+}
+
+// wantedBeside reports whether a message from a peer would go anywhere but back.
+func (b *Broker) wantedBeside(p *peer, to Topic, patterns []string) bool {
+	return b.receivers(&b.all, to, patterns) > b.receivers(&p.below, to, patterns) ||
+		b.receivers(&b.fading, to, patterns) > b.receivers(&p.fading, to, patterns)
 }
 
 func (b *Broker) passDown(now time.Duration, t trip, a *Answer) {
@@ -213,15 +216,13 @@ func (b *Broker) passDown(now time.Duration, t trip, a *Answer) {
 		next := t.path[last]
 		t.path = t.path[:last]
 		msg := wire.AppendList(t.append(begin(sayAnswer)), a.Counts, func(n uint64, b []byte) []byte { return wire.AppendUint(b, n) })
-		if msg = wire.AppendList(msg, a.Names, appendText); b.readsStamps(next) {
-			msg = a.Stamp.append(msg)
-		}
-		b.Links.Send(next, link.Write, msg)
+		b.Links.Send(next, link.Write, a.Stamp.append(wire.AppendList(msg, a.Names, appendText)))
 		return
 	}
 	if t.boot != b.Boot {
 		return
 	}
+	b.noteAnswer(a.Stamp)
 	i, _ := slices.BinarySearchFunc(b.questions, t.first, func(q *Question, number uint64) int { return int(q.number - number) })
 	for ; i < len(b.questions) && b.questions[i].number <= t.last; i++ {
 		b.questions[i].answer, b.questions[i].ups, b.heardAt = a, t.ups, now

@@ -1,16 +1,15 @@
 package pubsub
 
 import (
+	"maps"
 	"math"
+	"time"
 
 	"atoll/internal/data/wire"
 )
 
 // The answer that confirms a subscription overtakes the messages that wait for a link. Its app may have heard those
 // on another node. So the host stamps each answer, a message has its publisher's stamp, and a subscription skips earlier ones.
-
-// stampedWire is the first wire version with stamps.
-const stampedWire = 7
 
 // A Stamp is the place of an answer among its host's. The zero Stamp is in no order with any.
 type Stamp struct {
@@ -39,8 +38,6 @@ func (s Stamp) append(b []byte) []byte {
 
 func readStamp(r *wire.Reader) Stamp { return Stamp{r.Uint(), r.Fixed(), r.Uint()} }
 
-func (b *Broker) readsStamps(peer string) bool { return b.Links.Wire(peer) >= stampedWire }
-
 // stampOwn gives that of this node's next message. A question that went twice has a late one, and those behind it must not be skipped alone.
 func (b *Broker) stampOwn(answered Stamp) Stamp {
 	if answered.host != b.lastStamp.host || answered.count > b.lastStamp.count {
@@ -49,24 +46,42 @@ func (b *Broker) stampOwn(answered Stamp) Stamp {
 	return b.lastStamp
 }
 
-// A hostTerm is the node's host, and the first epoch that it has followed since it had another.
-type hostTerm struct {
-	boot, since uint64
+// A message can wait for a link through a whole split. So a node delivers only those that were stamped
+// by a member of its island, and since it last came to share an island with that member.
+type meetings struct {
+	met    map[uint64]uint64 // the count of the first answer since then, by its host's boot
+	meetAt time.Duration     // when to ask for one
 }
 
-func (h *hostTerm) follow(route Route) {
-	if route.Host != 0 && route.Host != h.boot {
-		*h = hostTerm{route.Host, route.Epoch}
+// Keep forgets the hosts that have left the island. Call it whenever the members change.
+func (b *Broker) Keep(inIsland func(boot uint64) bool) {
+	maps.DeleteFunc(b.met, func(boot, _ uint64) bool { return !inIsland(boot) })
+}
+
+// meetHost asks the elected node for a stamp, if subscribers here need one. It returns when it may ask again.
+func (b *Broker) meetHost(now time.Duration) (next time.Duration) {
+	if _, met := b.met[b.route.Host]; met || b.own.weight == 0 || b.route.Host == 0 {
+		return math.MaxInt64
 	}
+	if now >= b.meetAt {
+		b.meetAt = now + b.patience()
+		b.passUp(now, question{trip: trip{boot: b.Boot}, verb: meet}, nil, nil)
+	}
+	return b.meetAt
 }
 
-// excludes reports whether a message was published outside the term, and so perhaps on the other side of a split.
-// Two islands' epoch numbers are in no order, so they cannot tell that alone.
-func (h hostTerm) excludes(s Stamp) bool {
-	return s.count > 0 && h.boot != 0 && (s.host != h.boot || s.epoch < h.since)
+// noteAnswer takes the stamp of an answer to this node.
+func (b *Broker) noteAnswer(s Stamp) {
+	if _, met := b.met[s.host]; met || s.host != b.route.Host || s.count == 0 {
+		return
+	}
+	if b.met == nil {
+		b.met = map[uint64]uint64{}
+	}
+	b.met[s.host] = s.count
 }
 
-// awaitsOpening holds back a message that has overtaken its new host's opening. That host may have counted this node's subscribers.
-func (b *Broker) awaitsOpening(s Stamp) bool {
-	return !b.route.Open && s.epoch > b.route.Epoch && b.host.excludes(s)
+func (b *Broker) sharedIsland(s Stamp) bool {
+	first, met := b.met[s.host]
+	return met && s.count >= first
 }

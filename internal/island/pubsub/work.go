@@ -89,6 +89,7 @@ func (b *Broker) find(s *search, verb Verb, topics []Topic) bool {
 // work serves the node's own questions and each peer in turn, until the budget is spent.
 func (b *Broker) work(now time.Duration) (next time.Duration) {
 	b.budget = budget{left: turnSteps, first: b.budget.first}
+	b.releaseDue(now)
 	var busy []*peer
 	if len(b.questions) > 0 {
 		busy = append(busy, nil)
@@ -106,19 +107,20 @@ func (b *Broker) work(now time.Duration) (next time.Duration) {
 			busy = slices.Delete(busy, at, at+1)
 		}
 	}
+	next = b.releaseDue(now)
 	switch {
 	case b.budget.left <= 0:
 		return now
 	case b.budget.waited:
-		return now + busyPoll
+		return min(next, now+busyPoll)
 	}
-	return math.MaxInt64
+	return next
 }
 
 // serve deals with a peer's next message and question, or with nil this node's. It reports whether there may be more to do.
 func (b *Broker) serve(now time.Duration, p *peer) (more bool) {
 	if p == nil {
-		more = b.endNext()
+		more = b.endNext(now)
 		return b.askNext(now) || more
 	}
 	more = b.takeMessage(now, p)
@@ -132,10 +134,10 @@ func (b *Broker) takeMessage(now time.Duration, p *peer) bool {
 	m := &p.messages[0]
 	if !b.find(&m.search, Publish, []Topic{m.to}) {
 		return true
-	} else if b.awaitsOpening(m.stamp) || b.awaitsSubscribers(m.to, m.found) || b.awaitsPeer(now, m, p) {
+	} else if b.awaitsSubscribers(m.to, m.found) || b.awaitsPeer(now, m, p) {
 		return false
 	}
-	b.spread(m.message, m.found, p)
+	b.spread(now, m.message, m.found, p)
 	p.taken += m.bytes
 	*m, p.messages = heldMessage{}, p.messages[1:]
 	return true

@@ -10,7 +10,10 @@ import (
 func (n *Node) Broker() *pubsub.Broker { return &n.broker }
 
 func (n *Node) stepBroker(now time.Duration) (next time.Duration) {
-	followed := n.elector.Following().Epoch
-	return n.broker.Step(now, pubsub.Route{Open: n.route.usable && n.elector.Open(), Parent: n.route.parent, RoundTrip: n.route.roundTrip,
-		Epoch: followed.Number, Host: followed.Boot})
+	route := pubsub.Route{Open: n.route.usable && n.elector.Open(), Parent: n.route.parent, RoundTrip: n.route.roundTrip, Radius: n.route.radius,
+		Epoch: n.elector.Following().Epoch.Number}
+	if n.route.usable {
+		route.Host = n.route.rootBoot
+	}
+	return n.broker.Step(now, route)
 }

@@ -26,6 +26,7 @@ type route struct {
 	crosses   bool   // the parent is of another site
 	thin      bool   // some link on the way is known to be too thin for the feed
 	forMost   bool   // it crosses, and most members are below this node
+	rootBoot  uint64
 	path      []string
 	tree      *view.Tree
 	roundTrip time.Duration
@@ -39,7 +40,7 @@ func (n *Node) findRoute() {
 	next := route{moved: n.route.moved}
 	if root := n.elector.Elected(); root != "" {
 		tree := n.view.Tree(root)
-		next.tree, next.radius = tree, tree.Radius()
+		next.tree, next.radius, next.rootBoot = tree, tree.Radius(), n.view.Member(root).Boot
 		n.relay.SetTree(n.steppedAt, n.view, tree)
 		for _, peer := range n.mesh.Neighbours() {
 			n.links.SetShared(peer, n.view.NeedsPath(tree, peer))
@@ -66,6 +67,7 @@ func (n *Node) findRoute() {
 	}
 	n.route, n.keeping.keeperStale = next, true
 	n.placeGranter()
+	n.broker.Keep(n.InIsland)
 	if next.parent != "" {
 		n.sendUnrouted(n.steppedAt)
 	}

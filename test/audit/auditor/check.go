@@ -19,7 +19,9 @@ const (
 	watchLag    = 5 * time.Second
 	resendTime  = 15 * time.Second
 
-	// The documents bound a merge only once writes stop. This is the audit's own bound under load.
+	// A read may miss another island's writes until its node says that the merge has ended, but for no longer than this.
+	longestMerge = 25 * time.Second
+	// The audit's own time for a mesh to come to rest after a fault.
 	mergeTime = 6 * time.Second
 	// The time that a reply may take to reach a client on a busy machine.
 	slack = 250 * time.Millisecond

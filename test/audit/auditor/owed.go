@@ -36,7 +36,7 @@ type ledger struct {
 	served   [][]time.Duration // by node: when it began the reads that it served
 	shown    map[string][]sighting
 	holdings map[*op][]holding
-	calm     []span // the mesh was whole and unstrained, for long enough to merge
+	calm     []span // the mesh was whole and unstrained, and had merged
 }
 
 // A sighting is a node showing a value.
@@ -73,10 +73,26 @@ func (c *checker) openLedger() {
 		}
 	}
 	for _, p := range c.Phases {
-		if p.whole() && !p.Strained && p.To-p.From >= mergeTime {
-			c.calm = append(c.calm, span{p.From, p.To})
+		if !p.whole() || p.Strained {
+			continue
+		}
+		if from := c.restFrom(p.From); from <= p.To {
+			c.calm = append(c.calm, span{from, p.To})
 		}
 	}
+}
+
+// restFrom gives the time by which a mesh that was made whole had come to rest, and every node had merged.
+func (c *checker) restFrom(whole time.Duration) time.Duration {
+	from := whole + mergeTime
+	for _, byReader := range c.partings {
+		for _, s := range slices.Concat(byReader...) {
+			if s.to <= whole {
+				from = max(from, min(s.merged, whole+longestMerge))
+			}
+		}
+	}
+	return from
 }
 
 // findPartings lists the real splits between two nodes. A holder that is down or frozen is out of touch too,
@@ -106,18 +122,19 @@ func (c *checker) findPartings(holder, reader int) (all []parting) {
 			all = append(all, s)
 		}
 	}
-	// A merge is done after its time with no strain, unless the next split comes first.
+	// A merge is done when the reader says so, unless the next split comes first. Strain can put off its start.
 	for i := len(all) - 1; i >= 0; i-- {
 		s := &all[i]
 		if s.to == never {
 			continue
 		}
-		s.met, s.merged = c.meeting(holder, reader, s.to), s.to+mergeTime
+		began := s.to
 		for _, p := range c.Phases {
-			if p.Strained && p.From < s.merged && p.To > s.to {
-				s.merged = min(p.To, never-mergeTime) + mergeTime
+			if p.Strained && p.From < began+mergeTime && p.To > s.to {
+				began = min(p.To, never-longestMerge)
 			}
 		}
+		s.met, s.merged = c.meeting(holder, reader, s.to), c.mergeEnd(reader, holder, began)
 		if i+1 < len(all) && all[i+1].from < s.merged {
 			s.merged = all[i+1].merged
 		}
@@ -125,17 +142,31 @@ func (c *checker) findPartings(holder, reader int) (all []parting) {
 	return all
 }
 
+// mergeEnd gives the time by which node n had merged with another's island, by its own word: it named the other's host,
+// and was not merging. A later merge or election does not take that word back.
+func (c *checker) mergeEnd(n, other int, began time.Duration) time.Duration {
+	for _, s := range c.Statuses[n] {
+		if s.Start >= began+freshness && !s.Merging && s.Host != "" && s.Host == c.lastHost(other, began, s.End) {
+			return min(s.End, began+longestMerge)
+		}
+	}
+	return began + longestMerge
+}
+
+// lastHost is the last host that node n named between two times, if any.
+func (c *checker) lastHost(n int, from, to time.Duration) (host string) {
+	for _, s := range c.Statuses[n] {
+		if s.Start >= from && s.End <= to {
+			host = cmp.Or(s.Host, host)
+		}
+	}
+	return host
+}
+
 // meeting gives the time by which two nodes had met after a heal. A flapping or thin path delays that, so
 // it lasts while they are seen to name different hosts, for at most the time that connected allows for two.
 func (c *checker) meeting(a, b int, healed time.Duration) time.Duration {
-	hostAt := func(n int, at time.Duration) (host string) {
-		for _, s := range c.Statuses[n] {
-			if s.End <= at {
-				host = cmp.Or(s.Host, host)
-			}
-		}
-		return host
-	}
+	hostAt := func(n int, at time.Duration) string { return c.lastHost(n, 0, at) }
 	at := healed + findTime
 	for at < healed+freshness && min(hostAt(a, at), hostAt(b, at)) != "" && hostAt(a, at) != hostAt(b, at) {
 		at += pollEvery / 5
@@ -288,7 +319,7 @@ func union(spans []span) (all []span) {
 func (c *checker) owed(w *op, reader int) []span {
 	all := c.owedFrom(c.holdingsOf(w), w, reader)
 	for _, s := range c.calm {
-		if at := max(s.from+mergeTime, w.End+freshness); at <= s.to && len(all) > 0 {
+		if at := max(s.from, w.End+freshness); at <= s.to && len(all) > 0 {
 			return union(append(all, span{at, never}))
 		}
 	}

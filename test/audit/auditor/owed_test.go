@@ -29,6 +29,15 @@ func TestOnlyARealSplitExcusesAnOldRead(t *testing.T) {
 	serves := func(r *record) {
 		r.Ops = append(r.Ops, &op{Node: d, Session: 2, Cmd: "get", Key: "reg:0", Start: 17500 * ms, End: 17500 * ms, Status: ok})
 	}
+	mergedAt := func(end time.Duration) []func(*record) {
+		return []func(*record){func(r *record) {
+			for at := 31 * sec; at < 60*sec; at += pollEvery {
+				for n := range r.Statuses {
+					r.Statuses[n] = append(r.Statuses[n], status{Start: at, End: at, Host: "a", Merging: n == c && at < end})
+				}
+			}
+		}}
+	}
 	byOthers := func(r *record) { r.Ops[0].Node, r.Ops[0].Host, r.Ops[0].Standby = c, "c", "d" }
 	for _, row := range []struct {
 		name, faults string
@@ -39,8 +48,11 @@ func TestOnlyARealSplitExcusesAnOldRead(t *testing.T) {
 	}{
 		{"in a real split", long, 22 * sec, 28 * sec, c, nil, false},
 		{"just before it", long, 19 * sec, 28 * sec, c, nil, false},
-		{"during its merge", long, 19 * sec, 34 * sec, c, nil, false},
-		{"after its merge", long, 22 * sec, 37 * sec, c, nil, true},
+		{"during its merge", long, 19 * sec, 34 * sec, c, mergedAt(36 * sec), false},
+		{"after its merge", long, 22 * sec, 37 * sec, c, mergedAt(36 * sec), true},
+		{"after a short merge", long, 22 * sec, 34 * sec, c, mergedAt(33 * sec), true},
+		{"during a long merge", long, 22 * sec, 50 * sec, c, mergedAt(never), false},
+		{"past the longest merge", long, 22 * sec, 56 * sec, c, mergedAt(never), true},
 		{"saved during its merge", long, 32 * sec, 34500 * ms, c, nil, true},
 		{"before the split is real", long, 19 * sec, 21200 * ms, c, nil, true},
 		{"a merge that the next split cut short", long + "\n1032 {do: split, sides: [[a, b]]}\n1040 {do: heal}", 22 * sec, 43 * sec, c, nil, false},

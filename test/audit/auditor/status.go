@@ -15,6 +15,7 @@ type status struct {
 	Start, End    time.Duration
 	Host, Standby string
 	Keeper, Ready bool
+	Merging       bool
 }
 
 var errInfo = errors.New("INFO was refused")
@@ -43,7 +44,7 @@ func (m *mesh) poll(ctx context.Context, n int) (all []status) {
 		start := m.now()
 		if f, err := c.conn.info(); err == nil {
 			keeper := f["role"] == "keeper" && f["fingerprint"] != "" // one that serves through another need not hold what it shows
-			all = append(all, status{start, m.now(), f["host"], f["standby"], keeper, f["ready"] == "1"})
+			all = append(all, status{start, m.now(), f["host"], f["standby"], keeper, f["ready"] == "1", f["merging"] == "1"})
 		} else {
 			c.close()
 		}

@@ -138,7 +138,7 @@ func (c *checker) knows(visit, change *op) bool {
 	}
 	p := c.unmerging(&op{Start: change.Start, End: visit.End})
 	return c.owes(visit, change) || p != nil && p.together(change.Node, visit.Node) ||
-		slices.ContainsFunc(c.calm, func(s span) bool { return max(s.from+mergeTime, due) <= min(s.to, visit.Start) })
+		slices.ContainsFunc(c.calm, func(s span) bool { return max(s.from, due) <= min(s.to, visit.Start) })
 }
 
 // revoked says whether a's revocation must hold at a visit: the second grant had not been sent, or cannot have seen it.

@@ -134,6 +134,9 @@ func (y *Relay) OnProof(now time.Duration, peer string, r *wire.Reader) (p Proof
 // Latest is the last proof that was spread.
 func (y *Relay) Latest() Proof { return y.latest }
 
+// Current reports whether that one is recent enough to let a read through.
+func (y *Relay) Current(now time.Duration) bool { return current(now, y.latest.AsOf) }
+
 // Spread sends p to the children. It goes ahead of the feed, so that a node which falls behind knows what it owes.
 func (y *Relay) Spread(now time.Duration, p Proof) {
 	var by time.Duration

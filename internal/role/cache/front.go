@@ -46,6 +46,7 @@ type Config struct {
 	MeshTime  func(now time.Duration) int64
 	Clock     func(now time.Duration) record.Clock             // for deadlines
 	Way       func() int64                                     // by about how many milliseconds that trails the host's
+	Trails    func(now time.Duration) bool                     // the node is too far behind its host to read, with no fault whose end it could wait for
 	Answer    func(ticket, seq uint64) ([]record.Result, bool) // from the feed
 	Recent    iter.Seq[record.Batch]                           // likewise
 	Paused    func(peer string) bool                           // likewise
@@ -363,6 +364,8 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 		f.end(now, j, refusal(Busy))
 	case now >= j.deadline:
 		f.end(now, j, refusal("no proof of freshness"))
+	case j.query != nil && j.query.Listing == store.Changes && f.Trails(now): // to hold it would keep watchers from knowing
+		f.end(now, j, refusal("this node is 2 s behind its host"))
 	case f.source.Node == "" || blocked || j.ops == nil && (f.pullIsOpen(now, j) || !f.mayAsk(now)):
 		return false
 	case f.mayGoBack(now, j):

@@ -61,7 +61,7 @@ func newSite(t *testing.T, memory int) *site {
 			t.Fatal(err)
 		}
 		n := &node{site: s, from: Source{Node: source, Whole: true}}
-		n.Front = NewFront(Config{ID: id, Memory: memory, Links: n, Replica: r, Barrier: fresh.NewBarrier(s.now, id), Lease: fresh.NewLease(s.now),
+		n.Front = NewFront(Config{ID: id, Trails: func(time.Duration) bool { return false }, Memory: memory, Links: n, Replica: r, Barrier: fresh.NewBarrier(s.now, id), Lease: fresh.NewLease(s.now),
 			Requester: order.NewRequester(order.RequesterConfig{Replica: r, Rand: rand.New(rand.NewPCG(1, 1))}), MeshTime: time.Duration.Milliseconds,
 			Clock: func(now time.Duration) record.Clock { return record.Clock{Now: now.Milliseconds()} }})
 		n.Barrier.Follow(s.now, s.opening, nil)

@@ -14,6 +14,9 @@ import (
 
 // stepFreshness judges the node's own copy.
 func (n *Node) stepFreshness(now time.Duration) {
+	if !n.elector.Open() {
+		n.hostlessAt = now
+	}
 	n.barrier.Step(now)
 	if n.barrier.Orphaned(now) {
 		n.giveAccount(now)
@@ -29,6 +32,15 @@ func (n *Node) stepFreshness(now time.Duration) {
 	} else {
 		n.lease.Void()
 	}
+}
+
+// trails reports that the node has followed one epoch for the life of a proof, and yet its proofs or its feed come too late
+// for a read. No election or split explains that, so the host may be saving writes meanwhile.
+func (n *Node) trails(now time.Duration) bool {
+	if !n.elector.Open() || now-max(n.followedAt, n.hostlessAt) < fresh.MaxAge {
+		return false
+	}
+	return !n.relay.Current(now) || n.front.Direct() && !n.lease.Fresh(now) && n.barrier.Passable(now)
 }
 
 // mayOrder reports whether a host has what its first write must build on. If the holders have left, it waits out a short break

@@ -138,6 +138,7 @@ type Node struct {
 	heldSynced []byte      // see wake.go
 
 	followedAt time.Duration
+	hostlessAt time.Duration // the last Step at which it had no open epoch
 	comeback   comeback
 	steppedAt  time.Duration
 	sleep      time.Duration // the longest that it may have planned then
@@ -249,7 +250,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.scout.Learned = n.learned
 	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
-		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock, Way: n.way,
+		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock, Way: n.way, Trails: n.trails,
 		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, NoteShown: n.addShownRows})
 	n.front.Lent, n.front.LeadsSaved, n.front.Bequeathed, n.lenders.startedAt = n.lent, n.leadsSaved, n.bequeathed, now
 	n.desk = cache.NewDesk(n.front)

@@ -3,7 +3,7 @@
 
 Trigger: a busy link narrows, so a queue builds up. There is no split, and the host stays. A far keeper's watch then gives neither a saved
 change nor an error for up to 3.8 s. A keyspace subscriber hears "stale" as late.
-Cause: api/watch/hub.go. Polls are served until the node's proof is 1.8 s old, and lagLimit then counts 2 s more from the last of those.
+Cause: api/watch/hub.go. Polls were served until the node's proof was 1.8 s old, and lagLimit then counted 2 s more from the last of those.
 It showed in most tries, so a run makes up to six.
 Usage: python3 FILE ATOLL_BINARY [--control]    (in the control the link stays wide)
 """

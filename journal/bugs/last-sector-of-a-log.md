@@ -12,4 +12,4 @@
 
 **Cost.** 40 to 55 µs a sync, or 4 to 9%. 20 KiB a log.
 
-**Left.** A power cut takes both seals, and damage then zeroes two or more sectors of the last frame alone (`TestOpenTwoZeroedSectorsOfAnUnsealedFramePassForATear`). In another run the power fails during that frame's sync, and leaves those sectors out. The disks are the same. The second run is any power cut under load, after which every keeper of a cut-off site must serve; the first must wait.
+**Left.** Two zeroed sectors of a frame whose seals a power cut had taken. That was thought impossible to tell from a tear, and [is now fixed](zeroed-frame-passed-for-a-tear.md).

@@ -20,12 +20,21 @@ func TestAKeeperWithARottenLastFrameDoesNotServeTheValueBefore(t *testing.T) {
 	})
 }
 
-// Zeros are what a tear leaves.
 func TestAKeeperWithAZeroedLastFrameDoesNotServeTheValueBefore(t *testing.T) {
 	harmLastFrame(t, func(_ bench, host *Machine, log string, at int) {
 		data := host.Disk.Bytes(log)
 		clear(data[at:])
 		host.Disk.Replace(log, data)
+	})
+}
+
+// With its guard gone too, only the filler tells this from a frame that was never begun.
+func TestAKeeperWithAZeroedLastFrameAndGuardDoesNotServeTheValueBefore(t *testing.T) {
+	harmLastFrame(t, func(_ bench, host *Machine, log string, at int) {
+		data := host.Disk.Bytes(log)
+		clear(data[at:])
+		host.Disk.Replace(log, data)
+		host.spoilGuards(log)
 	})
 }
 

@@ -60,9 +60,6 @@ var (
 	OwnPasswords = Feature{"a rule that stands for each node's own password", 2}
 )
 
-// GuardedFiles is disk format 7. Below its level a node can go back to a release that reads only format 6.
-var GuardedFiles = Feature{"guards in logs, and a second parity", 2}
-
 // A Release is what one build of the program can speak and read.
 type Release struct {
 	OldestWire, NewestWire uint8

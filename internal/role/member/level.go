@@ -49,9 +49,6 @@ func (n *Node) wireLevel(now time.Duration) (err error) {
 
 func (n *Node) useLevel(now time.Duration, l level.Level) {
 	n.links.Require(now, l)
-	if l >= level.GuardedFiles.Level {
-		n.replica.UseNewestFormat()
-	}
 }
 
 // admitsLevel is false if a peer's higher level would cut older nodes out of this island. A stranger has never waited for them.

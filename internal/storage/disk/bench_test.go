@@ -10,24 +10,25 @@ import (
 	"atoll/internal/storage/disk"
 )
 
-// BenchmarkAppend times synced appends of 1,000 bytes to logs under TMPDIR.
+// BenchmarkAppend times synced appends to logs under TMPDIR.
 func BenchmarkAppend(b *testing.B) {
-	for _, writers := range []int{1, 60} {
-		b.Run(fmt.Sprint("writers=", writers), func(b *testing.B) {
+	for _, c := range []struct{ writers, bytes int }{{1, 200}, {1, 1000}, {60, 1000}, {1, 30_000}, {1, 1 << 20}} {
+		writers := c.writers
+		b.Run(fmt.Sprint("writers=", writers, "/bytes=", c.bytes), func(b *testing.B) {
 			waits := make([][]time.Duration, writers)
 			logs := make([]*disk.LogWriter, writers)
 			for i := range logs {
 				fs, err := disk.OS(b.TempDir())
 				must(b, err)
 				defer fs.Close()
-				logs[i], err = newestOn(fs).CreateLog(1)
+				logs[i], err = folderOn(fs).CreateLog(1)
 				must(b, err)
 				defer logs[i].Close()
 			}
 			b.ResetTimer()
 			var group sync.WaitGroup
 			for i, log := range logs {
-				group.Go(func() { waits[i] = timeAppends(b, log, b.N/writers+1) })
+				group.Go(func() { waits[i] = timeAppends(b, log, b.N/writers+1, c.bytes) })
 			}
 			group.Wait()
 			b.StopTimer()
@@ -39,8 +40,8 @@ func BenchmarkAppend(b *testing.B) {
 	}
 }
 
-func timeAppends(b *testing.B, log *disk.LogWriter, count int) (waits []time.Duration) {
-	entries := []disk.Entry{entry(1, 1000)}
+func timeAppends(b *testing.B, log *disk.LogWriter, count, bytes int) (waits []time.Duration) {
+	entries := []disk.Entry{entry(1, bytes)}
 	for range count {
 		start := time.Now()
 		if err := log.Append(entries); err != nil {

@@ -85,7 +85,7 @@ func readParcel(fs disk.FS) (file disk.ParcelFile, chunks [][]byte, err error) {
 
 func TestTornLogIsNotDamaged(t *testing.T) {
 	for _, size := range []int{10, 700, 9000} {
-		for op := 6; op < 40; op++ { // the log exists after five
+		for op := 14; op < 60; op++ { // the log exists after thirteen
 			fs := memfs.New(uint64(op))
 			fs.CrashAt(op)
 			synced := writeLog(fs, 20, size)
@@ -99,15 +99,31 @@ func TestTornLogIsNotDamaged(t *testing.T) {
 	}
 }
 
+// inFrame reports whether a byte of a sound log is in its header, or in a frame with entries.
+func inFrame(log []byte, at int) bool {
+	for start := 0; start <= at; {
+		length := int(binary.LittleEndian.Uint32(log[start:]))
+		end := start + headBytes + length
+		if length == 0 || at < end {
+			return length > 0
+		}
+		start = max(disk.GuardsEnd, (end+8+63)/64*64)
+	}
+	return false
+}
+
 func TestEveryFlipInALogIsNoticedAndCostsOneFrame(t *testing.T) {
 	whole := memfs.New(1)
 	writeLog(whole, 5, 30)
 	end := bytes.LastIndex(whole.Bytes(logName), entry(5, 30).Data) + 30
-	for at := range end + 40 {
+	for at := range end + 120 {
+		if at > 100 && at < disk.GuardsEnd && at%61 != 0 {
+			continue
+		}
 		fs := whole.Clone()
 		must(t, fs.FlipBit(logName, uint64(at*8+at%8)))
 		found, err := readLog(t, fs, 30)
-		if errors.Is(err, disk.ErrDamaged) != (at < end) || len(found) < 4 || err == nil && len(found) < 5 {
+		if inFrame(whole.Bytes(logName), at) && !errors.Is(err, disk.ErrDamaged) || at >= end+72 && err != nil || len(found) < 4 || err == nil && len(found) < 5 {
 			t.Fatalf("flip in byte %d of %d: found %v, %v", at, end, found, err)
 		}
 	}
@@ -126,10 +142,10 @@ func TestEveryCutThatLosesAnEntryIsNoticed(t *testing.T) {
 }
 
 func TestACutIsNoticedInAFrameThatOutgrewTheRoomAhead(t *testing.T) {
-	for _, size := range []int{4065, 5000} { // the first leaves room for a part of the next head
+	for _, size := range []int{4040, 5000} { // the first leaves no room for the next head
 		whole := memfs.New(1)
 		writeLog(whole, 3, size)
-		for at := range whole.Used() {
+		for at := int64(disk.GuardsEnd); at < whole.Used(); at++ {
 			fs := whole.Clone()
 			must(t, fs.Truncate(logName, at))
 			if found, err := readLog(t, fs, size); len(found) < 3 && !errors.Is(err, disk.ErrDamaged) {
@@ -187,18 +203,18 @@ func firstFrame(payload []byte) []byte {
 }
 
 func TestFormatAndVersion(t *testing.T) {
-	for version := range byte(9) {
+	for version := range byte(10) {
 		birth := ""
 		if version >= 6 {
 			birth = "\x00"
 		}
 		meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll"+string(version)+"\x04mesh\x04node\x04meta"+birth+"blob")))).ReadMeta()
-		if known := version >= 3 && version <= 7; known && (err != nil || string(meta.Body) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
+		if known := version >= 3 && version <= 8; known && (err != nil || string(meta.Body) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
 			t.Errorf("version %d: %q, %v", version, meta.Body, err)
 		}
 	}
-	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x08")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
-		t.Errorf("version 8, with another layout: %v", err)
+	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x09")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
+		t.Errorf("version 9, with another layout: %v", err)
 	}
 }
 

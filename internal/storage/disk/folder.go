@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 )
 
 // A Kind is a sort of file.
@@ -55,8 +54,6 @@ type Folder struct {
 	FS         FS
 	Mesh, Node string
 	Inventory  *Inventory
-	// Newest is set once no earlier release need read the folder, and then stays set. It may be nil.
-	Newest *atomic.Bool
 }
 
 // Files returns the numbers of the files of each kind, in order.

@@ -54,6 +54,7 @@ type frameReader struct {
 	syncedSize int64 // the greatest that a frame has named
 	lastHead   int64 // where the last frame with a good head starts
 	payload    []byte
+	filled     bool // it is a log with filler, whose frames are padded
 	// repair, if not nil, gets one try at a frame that need finds bad.
 	repair func() *patched
 	patch  *patched // what it gave
@@ -73,9 +74,11 @@ func (r *frameReader) next() ([]byte, error) {
 		return nil, damaged(err)
 	}
 	length, sum, syncedSize := int64(le.Uint32(head)), le.Uint32(head[4:]), int64(le.Uint64(head[8:]))
-	// No head is all zeros, whatever its checksum would be: zeros are padding.
-	if length == 0 && syncedSize == 0 || headSum(head, r.salt, r.at) != le.Uint32(head[16:]) {
+	// No head is zeros or filler, whatever its checksum would be.
+	unused := length == 0 && syncedSize == 0 || string(head[:len(Filler)]) == Filler
+	if unused || headSum(head, r.salt, r.at) != le.Uint32(head[16:]) {
 		r.skip(1)
+		r.skipInLog(-r.at & (pieceBytes - 1))
 		return nil, errBadFrame
 	}
 	r.skip(headBytes)
@@ -90,16 +93,24 @@ func (r *frameReader) next() ([]byte, error) {
 		return nil, damaged(err)
 	}
 	r.at += length
+	r.skipInLog(padding(headBytes + length))
 	if crc32.Checksum(payload, castagnoli) != sum {
 		return nil, errBadFrame
 	}
 	return payload, nil
 }
 
-// skip passes over bytes that were peeked at, so it cannot fail.
+// skip passes over bytes. A failure shows at the next read.
 func (r *frameReader) skip(n int) {
 	_, _ = r.in.Discard(n)
 	r.at += int64(n)
+}
+
+// skipInLog passes over bytes that start no frame, if this is a log with filler.
+func (r *frameReader) skipInLog(n int64) {
+	if r.filled {
+		r.skip(int(min(n, r.size-r.at)))
+	}
 }
 
 // seek moves to the start of another frame.

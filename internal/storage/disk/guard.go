@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/subtle"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,6 +31,7 @@ type guard struct {
 	synced, end int64
 	sum         uint64 // the XOR of each sector's sectorSum, so that one can be tried by itself
 	parity      []byte
+	filled      bool // its log has filler, which counts if the header is lost
 }
 
 func sectorStart(at int64) int64 { return at - at%sectorBytes }
@@ -44,7 +46,7 @@ func (g *guard) add(b []byte, at int64) {
 
 func guardPlace(turn int64) int64 { return GuardsStart + turn%2*guardBytes }
 
-// A guardWriter writes one log's guards. A nil one writes none.
+// A guardWriter writes one log's guards.
 type guardWriter struct {
 	file   File
 	salt   uint32
@@ -56,9 +58,6 @@ type guardWriter struct {
 
 // cover writes the guard of a frame that is being appended at an offset.
 func (w *guardWriter) cover(frame []byte, at int64) error {
-	if w == nil {
-		return nil
-	}
 	g := guard{synced: at, end: at + int64(len(frame)), parity: w.parity[:min(len(w.sector)+len(frame), sectorBytes)]}
 	clear(g.parity)
 	for at = sectorStart(at); len(frame) > 0; at += sectorBytes {
@@ -72,17 +71,25 @@ func (w *guardWriter) cover(frame []byte, at int64) error {
 
 // seal notes that the log is synced up to end, where the next guard will go.
 func (w *guardWriter) seal(end int64) {
-	if w != nil {
-		w.turn++
-		_ = w.write(guard{synced: end, end: end}) // the frames are durable without it
-	}
+	w.turn++
+	_ = w.write(guard{synced: end, end: end}) // the frames are durable without it
+}
+
+// begin puts a seal in both places, so that a place without a whole guard shows a sync or damage.
+func (w *guardWriter) begin() error {
+	empty := guard{synced: GuardsEnd, end: GuardsEnd}
+	first := w.write(empty)
+	w.turn++
+	second := w.write(empty)
+	w.turn++
+	return cmp.Or(first, second)
 }
 
 func (w *guardWriter) write(g guard) error {
 	w.frame = le.AppendUint64(le.AppendUint64(beginFrame(w.frame[:0]), uint64(g.synced)), uint64(g.end))
 	w.frame = append(le.AppendUint64(w.frame, g.sum), g.parity...)
 	invert(w.frame[headBytes+guardFields:])
-	finishFrame(w.frame, w.salt, guardPlace(w.turn), 0)
+	finishFrame(w.frame, w.salt, guardPlace(w.turn), Version) // in place of a synced size
 	return writeAt(w.file, w.frame, guardPlace(w.turn))
 }
 
@@ -101,13 +108,13 @@ func readGuards(file io.ReaderAt, size int64, salt uint32) (guards []guard) {
 		r, at := readFrames(file, size), guardPlace(turn)
 		if at < size && r.check(at, guardSalt(salt)) == nil && r.at-at >= headBytes+guardFields {
 			b := r.payload[:r.at-at-headBytes]
-			g := guard{int64(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:]), b[guardFields:]}
+			g := guard{int64(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:]), b[guardFields:], r.syncedSize >= firstWithFiller}
 			if invert(g.parity); GuardsEnd <= g.synced && g.synced <= g.end {
 				guards = append(guards, g)
 			}
 		}
 	}
-	slices.SortFunc(guards, func(a, b guard) int { return cmp.Compare(a.synced, b.synced) })
+	slices.SortFunc(guards, func(a, b guard) int { return cmp.Or(cmp.Compare(a.synced, b.synced), cmp.Compare(a.end, b.end)) })
 	return guards
 }
 
@@ -116,16 +123,20 @@ type guardedLog struct {
 	file    io.ReaderAt
 	sectors []patch
 	synced  int64 // the frames are known to have been synced up to here
+	limit   int64 // and not past here
 	// harmed says that synced bytes were wrong. Otherwise a mend may only have finished a torn frame.
 	harmed bool
 }
 
 func applyGuards(file io.ReaderAt, size int64, guards []guard) *guardedLog {
-	l := &guardedLog{file: file}
+	l := &guardedLog{file: file, limit: math.MaxInt64}
+	if len(guards) == 2 && guards[1].filled { // a later sync would have replaced the older
+		l.limit = guards[1].end
+	}
 	for _, g := range guards {
 		newest := guards[len(guards)-1]
 		if l.synced = newest.synced; g.synced < g.end && g.end <= size && int64(len(g.parity)) == min(g.end-sectorStart(g.synced), sectorBytes) {
-			l.mend(g, g.end == newest.end)
+			l.mend(g, g.end == newest.end && !g.filled)
 		}
 	}
 	return l
@@ -147,7 +158,7 @@ func (l *guardedLog) mend(g guard, last bool) {
 		if subtle.XORBytes(covered, covered, g.parity); bad^sectorSum(covered, at) != g.sum {
 			continue
 		}
-		if last { // nothing after it was synced
+		if last { // in format 7, only zeros say that nothing after it was synced
 			clear(sector[len(covered):])
 		}
 		firstWrong := at + int64(len(g.parity)-len(bytes.TrimLeft(g.parity, "\x00")))

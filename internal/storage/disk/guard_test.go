@@ -3,7 +3,6 @@ package disk_test
 import (
 	"bytes"
 	"errors"
-	"sync/atomic"
 	"testing"
 
 	"atoll/internal/storage/disk"
@@ -12,18 +11,11 @@ import (
 
 const sectorBytes = 4096
 
-func newestOn(fs disk.FS) disk.Folder {
-	folder := folderOn(fs)
-	folder.Newest = new(atomic.Bool)
-	folder.Newest.Store(true)
-	return folder
-}
-
 // eachAppend calls check after each of some appends to a log with guards, with where the last frame starts and ends.
 func eachAppend(t *testing.T, check func(fs *memfs.FS, count, size, start, end int)) {
 	for _, size := range []int{30, 700, 4073, 9000} {
 		fs := memfs.New(1)
-		w, err := newestOn(fs).CreateLog(1)
+		w, err := folderOn(fs).CreateLog(1)
 		must(t, err)
 		must(t, w.Append([]disk.Entry{entry(1, size)}))
 		for count := 2; count < 15; count++ {
@@ -83,7 +75,7 @@ func TestATornLogWithGuardsIsNotDamaged(t *testing.T) {
 	for _, size := range []int{10, 700, 9000} {
 		for op := 1; op < 60; op++ {
 			fs, synced := memfs.New(uint64(op)), 0
-			w, err := newestOn(fs).CreateLog(1)
+			w, err := folderOn(fs).CreateLog(1)
 			must(t, err)
 			for fs.CrashAt(op); w.Append([]disk.Entry{entry(synced+1, size)}) == nil; {
 				synced++
@@ -99,7 +91,7 @@ func TestATornLogWithGuardsIsNotDamaged(t *testing.T) {
 
 func TestEveryCutOrFlipThatCostsALogWithGuardsAnEntryIsNoticed(t *testing.T) {
 	whole := memfs.New(1)
-	w, err := newestOn(whole).CreateLog(1)
+	w, err := folderOn(whole).CreateLog(1)
 	must(t, err)
 	for i := range 20 {
 		must(t, w.Append([]disk.Entry{entry(i+1, 300)}))
@@ -110,25 +102,61 @@ func TestEveryCutOrFlipThatCostsALogWithGuardsAnEntryIsNoticed(t *testing.T) {
 		if found, err := readLog(t, cut, 300); !errors.Is(err, disk.ErrEndLost) {
 			t.Fatalf("cut at %d: found %d, %v", at, len(found), err)
 		}
-		if found, err := readLog(t, flipped, 300); len(found) < 19 || at >= disk.GuardsEnd && !errors.Is(err, disk.ErrDamaged) {
+		if found, err := readLog(t, flipped, 300); len(found) < 19 || inFrame(whole.Bytes(logName), int(at)) && !errors.Is(err, disk.ErrDamaged) {
 			t.Fatalf("flip at %d: found %d, %v", at, len(found), err)
 		}
 	}
 }
 
-// An expected failure: see journal/bugs/last-sector-of-a-log.md.
-func TestOpenTwoZeroedSectorsOfAnUnsealedFramePassForATear(t *testing.T) {
+// A power cut takes the seals. Damage then fills any run of the last frame's sectors, and perhaps its guard.
+func TestNoDamageToASyncedFramePassesForATear(t *testing.T) {
+	eachAppend(t, func(fs *memfs.FS, count, size, start, end int) {
+		guard := disk.GuardsStart + count%2*2*sectorBytes
+		for first := start; first < end; first += sectorBytes {
+			for last := first; last < end+sectorBytes; last += sectorBytes {
+				for _, fill := range []byte{0, 0xff, 0xa5} {
+					bad := fillSectors(fs.Synced(), first, min(last, end-1), fill)
+					for _, bad := range []*memfs.FS{bad, fillSectors(bad.Clone(), guard, guard+sectorBytes, fill)} {
+						if found, err := readLog(t, bad, size); len(found) < count && !errors.Is(err, disk.ErrEndUnsealed) && !errors.Is(err, disk.ErrEndLost) {
+							t.Fatalf("%d entries of %d bytes, %d from %d to %d: found %v, %v", count, size, fill, first, last, found, err)
+						}
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestZerosInAValueDoNotMakeDamagePassForATear(t *testing.T) {
 	const size = 4 * sectorBytes
 	fs := memfs.New(1)
-	w, err := newestOn(fs).CreateLog(1)
+	w, err := folderOn(fs).CreateLog(1)
 	must(t, err)
-	for i := range 3 {
-		must(t, w.Append([]disk.Entry{entry(i+1, size)}))
-	}
+	must(t, w.Append([]disk.Entry{entry(0, size)}))
 	last := int(w.Synced()) - 1
-	found, err := readLog(t, fillSectors(fs.Synced(), last-sectorBytes, last, 0), size)
-	if len(found) != 2 || err != nil {
-		t.Fatalf("found %v, %v, which is not the open bug", found, err)
+	if found, err := readLog(t, fillSectors(fs.Synced(), last-sectorBytes, last, 0xa5), size); !errors.Is(err, disk.ErrEndUnsealed) {
+		t.Fatalf("found %v, %v", found, err)
 	}
-	t.Skip("open: the third entry was synced, and is gone with no error")
+}
+
+// The frames end at every place in a piece. A false alarm on every keeper would leave a mesh with no whole copy.
+func TestNoTearFromAnyByteOnIsReported(t *testing.T) {
+	for size := 100; size < 164; size++ {
+		fs := memfs.New(1)
+		w, err := folderOn(fs).CreateLog(1)
+		must(t, err)
+		must(t, w.Append([]disk.Entry{entry(1, size)}))
+		start, befores := w.Synced(), [][]byte{fs.Bytes(logName), fs.Synced().Bytes(logName)}
+		must(t, w.Append([]disk.Entry{entry(2, size)}))
+		after := fs.Bytes(logName)
+		for _, before := range befores {
+			clear(before[disk.GuardsStart:][:2*sectorBytes]) // its guard is torn too
+			for at := start; at < w.Synced(); at++ {
+				before[at] = after[at]
+				if found, err := readLog(t, put(t, logName, before), size); err != nil || len(found) == 0 {
+					t.Fatalf("size %d, torn at %d: found %v, %v", size, at-start, found, err)
+				}
+			}
+		}
+	}
 }

@@ -13,20 +13,9 @@ import (
 
 // Version is the newest format that this build writes. Each version only adds to
 // the one before, so the files of all since oldestVersion are read as they are.
-const Version, oldestVersion = 7, 3
+const Version, oldestVersion = 8, 3
 
-// firstWithGuards is a format version. Until a Folder is told otherwise it writes the one before, which release 0.4.0 reads.
 const firstWithGuards = 7
-
-// WritesNewest reports whether new files have the format Version.
-func (f Folder) WritesNewest() bool { return f.Newest != nil && f.Newest.Load() }
-
-func (f Folder) version() uint64 {
-	if f.WritesNewest() {
-		return Version
-	}
-	return firstWithGuards - 1
-}
 
 const magic = "atoll"
 
@@ -51,8 +40,8 @@ func (f Folder) salt(name string) uint32 {
 }
 
 // header is the first frame of a file.
-func (f Folder) header(version uint64, name string, body []byte, syncedSize int64) []byte {
-	frame := append(f.identity(beginFrame(nil), version, name), body...)
+func (f Folder) header(name string, body []byte, syncedSize int64) []byte {
+	frame := append(f.identity(beginFrame(nil), Version, name), body...)
 	finishFrame(frame, 0, 0, syncedSize)
 	return frame
 }

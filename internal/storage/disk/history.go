@@ -92,7 +92,7 @@ func (h *HistoryFile) Mended() bool { return h.mended }
 
 // Parity is what OpenHistory needs beside End.
 func (h *HistoryFile) Parity() []byte {
-	if h.end > parityBytes && h.folder.WritesNewest() {
+	if h.end > parityBytes {
 		return slices.Concat(h.parity, parity(h.second))
 	}
 	return h.parity
@@ -107,7 +107,7 @@ func (h *HistoryFile) reopen(end int64) error {
 }
 
 func (h *HistoryFile) create() error {
-	header := h.folder.header(h.folder.version(), h.name.String(), nil, 0)
+	header := h.folder.header(h.name.String(), nil, 0)
 	if err := h.folder.write(h.name, func(file File) error { return writeAt(file, header, 0) }); err != nil {
 		return err
 	}

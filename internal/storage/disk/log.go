@@ -13,16 +13,11 @@ const (
 	// these limits. A sync into blocks that exist need not write the inode too.
 	minAheadBytes = 4 << 10
 	maxAheadBytes = 256 << 10
-	// Filling that room with zeros writes each block twice, which pays only while
-	// frames are mostly smaller than the inode's block. Otherwise it is left as a hole.
-	smallFrameBytes = 3 << 10
 	// maxKeptBytes is the largest buffer that a log keeps between appends.
 	maxKeptBytes = 1 << 20
 )
 
-// zeros are written a page at a time. Linux caches a larger write as one unit, and
-// would count all of it as dirty again at every small append.
-var zeros [minAheadBytes]byte
+var zeros [sectorBytes]byte
 
 // An Entry is one encoded batch in a log, or a note.
 type Entry struct {
@@ -63,7 +58,7 @@ func readEntry(r *wire.Reader) Entry {
 // Each sync covers exactly one frame, so a crash can tear only the last, and a
 // bad frame before a good one is damage. To extend that proof to the last
 // frame, an empty one follows it once it is synced. That seal gets no sync of
-// its own, and the next frame overwrites it.
+// its own, and the next frame overwrites it. Without it, the filler tells.
 //
 // A sync says nothing of whether a start would find the file, or the frames before.
 // So each is followed by a look at the name, and at the ends of the last two frames.
@@ -80,7 +75,6 @@ type LogWriter struct {
 	end, size int64
 	synced    int64
 	frame     []byte
-	usual     int // a moving average of the frames' sizes
 	failed    error
 }
 
@@ -113,24 +107,17 @@ func (f Folder) CreateLog(number uint64) (*LogWriter, error) {
 
 // begin writes the header, and room for the guards and the first frames.
 func (w *LogWriter) begin(file File) error {
-	version := w.folder.version()
-	var body []byte
-	if version >= firstWithGuards {
-		body = wire.AppendUint(nil, w.folder.FS.Born(Log.draft()))
-		w.guards, w.end = &guardWriter{file: file, salt: guardSalt(w.salt)}, GuardsEnd
+	w.guards = &guardWriter{file: file, salt: guardSalt(w.salt)}
+	w.end, w.size = GuardsEnd, GuardsEnd+minAheadBytes
+	header := w.folder.header(w.text, wire.AppendUint(nil, w.folder.FS.Born(Log.draft())), w.size)
+	w.last = witnessOf(header, 0)
+	for at := int64(0); at < GuardsEnd; at += sectorBytes {
+		if err := writeAt(file, zeros[:], at); err != nil {
+			return err
+		}
 	}
-	header := w.folder.header(version, w.text, body, w.end+minAheadBytes)
-	w.last, w.end = witnessOf(header, 0), max(w.end, int64(len(header)))
-	w.size = w.end + minAheadBytes
-	first := append(header, zeros[:minAheadBytes]...)
-	if err := writeAt(file, first, 0); err != nil {
-		return err
-	}
-	return writeZeros(file, int64(len(first)), w.size)
+	return cmp.Or(writeAt(file, header, 0), w.guards.begin(), fill(file, w.end, w.size))
 }
-
-// Outdated reports whether a new log would have a later format.
-func (w *LogWriter) Outdated() bool { return w.guards == nil && w.folder.WritesNewest() }
 
 // Synced is where the last frame ends that Append has made durable, or 0.
 func (w *LogWriter) Synced() int64 { return w.synced }
@@ -149,10 +136,12 @@ func (w *LogWriter) Append(entries []Entry) error {
 
 func (w *LogWriter) append(entries []Entry) error {
 	w.frame = wire.AppendList(beginFrame(w.frame[:0]), entries, Entry.append)
-	if err := w.reserve(w.end + int64(len(w.frame)) + headBytes); err != nil {
+	pad := padding(int64(len(w.frame)))
+	if err := w.reserve(w.end + int64(len(w.frame)) + pad + pieceBytes); err != nil {
 		return err
 	}
 	finishFrame(w.frame, w.salt, w.end, w.size)
+	w.frame = append(w.frame, zeros[:pad]...)
 	if err := writeAt(w.file, w.frame, w.end); err != nil {
 		return err
 	}
@@ -161,8 +150,7 @@ func (w *LogWriter) append(entries []Entry) error {
 	}
 	this := witnessOf(w.frame, w.end)
 	w.end += int64(len(w.frame))
-	w.usual += (min(len(w.frame), 8*smallFrameBytes) - w.usual) / 16
-	if err := w.extend(w.usual <= smallFrameBytes); err != nil {
+	if err := w.extend(); err != nil {
 		return err
 	}
 	if err := w.file.Sync(); err != nil {
@@ -199,36 +187,25 @@ func (w *LogWriter) reserve(size int64) error {
 	if size <= w.size {
 		return nil
 	}
-	if err := writeAt(w.file, zeros[:1], size-1); err != nil {
+	if err := w.grow(size); err != nil {
 		return err
 	}
-	w.size = size
 	return w.file.Sync()
 }
 
 // extend makes more room well before it is needed, so that few frames cost reserve's sync.
-func (w *LogWriter) extend(fill bool) error {
-	ahead := min(max(w.end, minAheadBytes), maxAheadBytes)
+func (w *LogWriter) extend() error {
+	ahead := min(w.end, maxAheadBytes)
 	if w.size-w.end >= ahead/2 {
 		return nil
 	}
-	from := max(w.size, w.end)
-	w.size = w.end + ahead
-	if !fill {
-		from = w.size - 1
-	}
-	return writeZeros(w.file, from, w.size)
+	return w.grow(w.end + ahead)
 }
 
-func writeZeros(file File, from, to int64) error {
-	for from < to {
-		page := zeros[:min(to-from, minAheadBytes-from%minAheadBytes)]
-		if err := writeAt(file, page, from); err != nil {
-			return err
-		}
-		from += int64(len(page))
-	}
-	return nil
+func (w *LogWriter) grow(size int64) error {
+	from := w.size
+	w.size = size
+	return fill(w.file, from, size)
 }
 
 func (w *LogWriter) seal() {

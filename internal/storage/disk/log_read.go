@@ -19,7 +19,7 @@ var (
 // ReadLog passes each readable entry to each, which copies what it keeps, and says
 // if it is malformed. It reads on past damage, and then returns ErrDamaged. A last
 // frame with no seal is no error if it may be torn, and so never synced. Nor is it
-// if it has one wrong bit: it may have been synced, so it is mended and read.
+// if it can be mended: it may have been synced, so it is read.
 func (f Folder) ReadLog(number uint64, each func(Entry) error) error {
 	return f.ReadLogTo(number, 0, each)
 }
@@ -42,8 +42,11 @@ func (f Folder) ReadLogTo(number uint64, synced int64, each func(Entry) error) e
 			r.seek(min(GuardsEnd, r.size))
 			l.readable.gaps = false
 		}
-		if err = l.readFrames(r, err, each); l.endKnown && l.end < max(synced, guarded.synced) {
-			l.endKnown, err = false, cmp.Or(err, damaged("frames that were synced are gone"))
+		r.filled = r.version >= firstWithFiller || len(guards) > 0 && guards[0].filled
+		l.limit = guarded.limit
+		if err = l.readFrames(r, err, each); l.end < max(synced, guarded.synced) {
+			l.endKnown, l.endFault = false, ErrEndLost
+			err = cmp.Or(err, damaged("frames that were synced are gone"))
 		} else if guarded.harmed {
 			err = cmp.Or(err, damaged("a bad sector, which is mended"))
 		}
@@ -70,6 +73,7 @@ func (f Folder) LogCopied(number uint64) (copied bool) {
 type logReading struct {
 	readable *patched
 	end      int64 // follows the last good frame
+	limit    int64 // no sync went past here
 	endKnown bool
 	endFault error // why not
 }
@@ -88,7 +92,7 @@ func (l *logReading) readFrames(r *frameReader, damage error, each func(Entry) e
 			if r.lastHead > l.end { // a later frame was begun, so the bad one was synced
 				damage, lastGood = errBadFrame, false
 			}
-			if payload, err = r.mend(l.end); errors.Is(err, ErrDamaged) {
+			if payload, err = l.readBadEnd(r); errors.Is(err, ErrDamaged) {
 				if lastGood && err == errBadFrame && r.size >= r.syncedSize {
 					l.endFault = ErrEndUnsealed
 				}
@@ -120,6 +124,17 @@ func (l *logReading) readFrames(r *frameReader, damage error, each func(Entry) e
 			damage = damaged(err)
 		}
 	}
+}
+
+// readBadEnd judges what follows the last good frame, and answers as mend does.
+func (l *logReading) readBadEnd(r *frameReader) ([]byte, error) {
+	switch {
+	case !r.filled:
+		return r.mend(l.end)
+	case l.end >= l.limit || r.torn(l.end):
+		return nil, io.EOF
+	}
+	return nil, errBadFrame
 }
 
 func readEntries(payload []byte, each func(Entry) error) (failed error) {

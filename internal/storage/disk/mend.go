@@ -6,6 +6,8 @@ import (
 	"io"
 )
 
+// This file reads the logs from before there was filler.
+//
 // A bad frame that ends a log with no seal was torn, or was synced and then damaged.
 // A tear leaves out whole pieces of the frame, or all from some byte on, and what it
 // leaves out is as before: zeros, or the seal. Any other fault is damage.

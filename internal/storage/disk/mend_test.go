@@ -12,16 +12,10 @@ import (
 
 const headBytes = 20
 
-// unsealed is a log of two frames that has lost its seal. The last, at log[start:end], holds data.
-func unsealed(t *testing.T, data []byte) (log, before []byte, start, end int) {
-	fs := memfs.New(1)
-	w, err := folderOn(fs).CreateLog(1)
-	must(t, err)
+// unsealed is a log in format 6 of two frames that has lost its seal. The last, at log[start:end], holds data.
+func unsealed(data []byte) (log, before []byte, start, end int) {
 	first := []byte("first")
-	must(t, w.Append([]disk.Entry{{Data: first}}))
-	before = bytes.Clone(fs.Bytes(logName))
-	must(t, w.Append([]disk.Entry{{Data: data}}))
-	log = bytes.Clone(fs.Bytes(logName))
+	before, log = folderOn(nil).Format6Log(first), folderOn(nil).Format6Log(first, data)
 	start, end = bytes.Index(log, first)+len(first), bytes.LastIndex(log, data)+len(data)
 	clear(log[end:])
 	return log, before, start, end
@@ -43,7 +37,7 @@ func readLast(t *testing.T, log, data []byte) (bool, error) {
 func TestEveryFlipInALastUnsealedFrameIsMended(t *testing.T) {
 	for _, size := range []int{30, 600} {
 		data := entry(1, size).Data
-		log, _, start, end := unsealed(t, data)
+		log, _, start, end := unsealed(data)
 		for bit := start * 8; bit < end*8; bit++ {
 			log[bit/8] ^= 1 << (bit % 8)
 			if found, err := readLast(t, log, data); !found || err != nil {
@@ -57,7 +51,7 @@ func TestEveryFlipInALastUnsealedFrameIsMended(t *testing.T) {
 func TestEveryTornPrefixIsNoError(t *testing.T) {
 	sparse := append(append(make([]byte, 1100), 1), make([]byte, 1100)...)
 	for _, data := range [][]byte{entry(1, 30).Data, entry(7, 1200).Data, sparse} {
-		log, before, start, end := unsealed(t, data)
+		log, before, start, end := unsealed(data)
 		for at := start; at < end; at++ {
 			for _, rest := range [][]byte{before[at:], make([]byte, len(log)-at)} {
 				if _, err := readLast(t, append(log[:at:at], rest...), data); err != nil {
@@ -70,7 +64,7 @@ func TestEveryTornPrefixIsNoError(t *testing.T) {
 
 func TestAFlipBesideABlankSectorIsReportedAndNotMended(t *testing.T) {
 	data := append(make([]byte, 1100), "end"...)
-	log, _, start, _ := unsealed(t, data)
+	log, _, start, _ := unsealed(data)
 	log[start+headBytes] ^= 2
 	if found, err := readLast(t, log, data); found || !errors.Is(err, disk.ErrDamaged) {
 		t.Fatalf("found %v, %v", found, err)
@@ -80,12 +74,12 @@ func TestAFlipBesideABlankSectorIsReportedAndNotMended(t *testing.T) {
 // A whole sector is lost, and the CRC then points at one of its own bits.
 func TestATearThatLooksLikeOneFlipIsNotReplayed(t *testing.T) {
 	data := entry(7, 1500).Data
-	_, _, _, end := unsealed(t, data)
+	_, _, _, end := unsealed(data)
 	sector := data[512-(end-len(data)):][:512]
 	clear(sector)
 	sector[0] = 1
 	copy(sector[100:], []byte{0xf1, 0x76, 0xec, 0x05, 0x01}) // the CRC's polynomial, which it cannot see
-	log, _, _, _ := unsealed(t, data)
+	log, _, _, _ := unsealed(data)
 	clear(log[512:1024])
 	if found, err := readLast(t, log, data); found || err != nil {
 		t.Fatalf("found %v, %v", found, err)
@@ -95,7 +89,7 @@ func TestATearThatLooksLikeOneFlipIsNotReplayed(t *testing.T) {
 // The head of the torn frame proves that the one before it was synced.
 func TestABlankedFrameBeforeATornOneIsDamage(t *testing.T) {
 	data := entry(7, 600).Data
-	log, _, start, end := unsealed(t, data)
+	log, _, start, end := unsealed(data)
 	clear(log[start-len("first") : start])
 	clear(log[end-200:])
 	err := folderOn(put(t, logName, log)).ReadLog(1, func(disk.Entry) error { return nil })
@@ -118,7 +112,7 @@ func TestWideDamageToALastUnsealedFrameIsReported(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 2000 {
 		data := randomData(random, 20+random.IntN(1500))
-		log, _, start, end := unsealed(t, data)
+		log, _, start, end := unsealed(data)
 		at := start + random.IntN(end-start-1)
 		size := []int{2, 16, 512}[random.IntN(3)]
 		for i := at; i < at+size; i++ {
@@ -141,7 +135,7 @@ func TestNoTearIsReportedAndNoFlipIsLost(t *testing.T) {
 		must(t, err)
 		must(t, w.Append([]disk.Entry{entry(1, first)}))
 		data := randomData(random, 8+random.IntN(300))
-		fs.CrashAt(2) // at the sync
+		fs.CrashAt(3) // at the sync
 		_ = w.Append([]disk.Entry{{Data: data}})
 		log := fs.Bytes(logName)
 		for range 200 {

@@ -42,7 +42,7 @@ func (f Folder) intact(name Name) bool {
 
 func (f Folder) writeMeta(name Name, body []byte, mayTear bool) error {
 	fill := func(file File, path string) error {
-		return writeAt(file, f.header(f.version(), name.String(), append(wire.AppendUint(nil, f.FS.Born(path)), body...), 0), 0)
+		return writeAt(file, f.header(name.String(), append(wire.AppendUint(nil, f.FS.Born(path)), body...), 0), 0)
 	}
 	if mayTear && f.intact(name) {
 		if file, err := f.FS.Reopen(name.String()); err == nil {

@@ -36,10 +36,9 @@ type Source func(emit func(chunk []byte) error) (seen frontier.Frontier, err err
 // WriteParcel streams a parcel or checkpoint into a durable file, and returns
 // its size.
 func (f Folder) WriteParcel(name Name, claim Claim, source Source) (size int64, err error) {
-	version := f.version()
 	w := frameWriter{
 		salt:   f.salt(name.String()),
-		buffer: f.header(version, name.String(), append(claim.Gives.Append(claim.Requires.Append(nil)), claim.History...), 0),
+		buffer: f.header(name.String(), append(claim.Gives.Append(claim.Requires.Append(nil)), claim.History...), 0),
 	}
 	err = f.write(name, func(file File) error {
 		w.file = file
@@ -51,7 +50,7 @@ func (f Folder) WriteParcel(name Name, claim Claim, source Source) (size int64, 
 		if err := w.flush(); err != nil {
 			return err
 		}
-		if version >= firstWithGuards && w.written > parityBytes {
+		if w.written > parityBytes {
 			w.add(secondFrame, w.second)
 			if err := w.flush(); err != nil {
 				return err

@@ -161,8 +161,11 @@ func TestASectorThatCannotBeReadCostsALogOnlyItsOwnFrames(t *testing.T) {
 	for i := range 40 {
 		must(t, w.Append([]disk.Entry{entry(i, 1000)}))
 	}
-	last := int64(len(bytes.TrimRight(fs.Bytes("log-0000000001"), "\x00")) - 500)
-	for at, endLost := range map[int64]bool{8192: false, last / 4096 * 4096: true} {
+	last := int64(len(bytes.TrimRight(fs.Bytes("log-0000000001"), disk.Filler)) - 500)
+	log := fs.Bytes(logName)
+	clear(log[disk.GuardsStart:disk.GuardsEnd]) // or they would mend the last
+	fs.Replace(logName, log)
+	for at, endLost := range map[int64]bool{disk.GuardsEnd + 8192: false, last / 4096 * 4096: true} {
 		found := 0
 		err := folderOn(badSector{fs, at}).ReadLog(1, func(disk.Entry) error { found++; return nil })
 		if !errors.Is(err, disk.ErrDamaged) || errors.Is(err, disk.ErrEndLost) != endLost || found < 34 {

@@ -23,7 +23,7 @@ func spoilAlike(random *rand.Rand, fs *memfs.FS, name string, size int) {
 func TestAnyTwoRunsInAParcelAreMended(t *testing.T) {
 	random, whole := rand.New(rand.NewPCG(1, 6)), memfs.New(1)
 	pieces := noise(random)
-	must(t, writeParcelIn(newestOn(whole), asChunks(pieces)...))
+	must(t, writeParcelIn(folderOn(whole), asChunks(pieces)...))
 	sound, _, err := readParcel(whole)
 	if err != nil || sound.Mended {
 		t.Fatalf("with no fault: %v; mended: %v", err, sound.Mended)
@@ -49,17 +49,14 @@ func TestAnyTwoRunsInTheHistoryAreRewritten(t *testing.T) {
 	for i, piece := range noise(random) {
 		if addBlock(t, h, blocks, piece); i == 2 { // an upgrade
 			var err error
-			folder := newestOn(whole)
-			folder.Newest.Store(false)
-			h, err = folder.OpenHistory(1, h.End(), 0, h.Parity())
+			h, err = folderOn(whole).OpenHistory(1, h.End(), 0, h.Parity()[:64<<10]) // format 6 had one parity
 			must(t, err)
-			folder.Newest.Store(true)
 		}
 	}
 	for try := range 12 {
 		fs := whole.Clone()
 		spoilAlike(random, fs, name, int(h.End()))
-		if _, err := newestOn(fs).OpenHistory(1, h.End(), 0, h.Parity()); err != nil || !bytes.Equal(fs.Crash().Bytes(name), whole.Bytes(name)) {
+		if _, err := folderOn(fs).OpenHistory(1, h.End(), 0, h.Parity()); err != nil || !bytes.Equal(fs.Crash().Bytes(name), whole.Bytes(name)) {
 			t.Fatalf("try %d: the file is not as it was: %v", try, err)
 		}
 	}

@@ -43,15 +43,18 @@ func TestDamageIsNoticedAndRepaired(t *testing.T) {
 	names, _ := whole.List()
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, name := range names {
-		used := len(strings.TrimRight(string(whole.Bytes(name)), "\x00"))
-		gap := int64(used) // most of a small file, if it has one
+		used := len(strings.TrimRight(string(whole.Bytes(name)), disk.Filler+"\x00"))
+		gap, skip := int64(used), disk.GapBytes // most of a small file, if it has one
 		if strings.HasPrefix(name, "checkpoint") || strings.HasPrefix(name, "parcel") {
 			gap, used = disk.FramesEnd(int64(len(whole.Bytes(name)))), used-disk.GapBytes
+		}
+		if strings.HasPrefix(name, "log") {
+			gap, used, skip = 64, used-disk.GuardsEnd+64, disk.GuardsEnd-64
 		}
 		for range 40 {
 			fs, at := whole.Clone(), random.IntN(used)
 			if int64(at) >= gap {
-				at += disk.GapBytes
+				at += skip
 			}
 			harm := "flip"
 			if random.IntN(3) > 0 {
@@ -75,7 +78,7 @@ func checkRepair(t *testing.T, fs *memfs.FS, h history, name string, sound []byt
 		}
 		return
 	}
-	if !g.Damaged() { // it hit a log's seal
+	if !g.Damaged() { // it hit a log's seal or padding
 		g.wantHeld(h.records())
 		if string(g.Meta()) != "meta" || !strings.HasPrefix(name, "log") {
 			t.Fatal("the damage was not noticed")
@@ -198,6 +201,13 @@ func TestAStandInOutlastsTheLossThatItNames(t *testing.T) {
 	}
 }
 
+// spoilGuards keeps a log from mending its own last frames.
+func spoilGuards(fs *memfs.FS, log string) {
+	data := fs.Bytes(log)
+	clear(data[disk.GuardsStart:disk.GuardsEnd])
+	fs.Replace(log, data)
+}
+
 func TestACopyIsRegainedOnlyIfItKnowsWhatItLost(t *testing.T) {
 	h := newHistory(3, 40)
 	const log = "log-0000000001"
@@ -224,6 +234,7 @@ func TestACopyIsRegainedOnlyIfItKnowsWhatItLost(t *testing.T) {
 			g := newRig(t, memfs.New(1), h, 0)
 			g.addAll(h)
 			fs := g.fs.Kill()
+			spoilGuards(fs, log)
 			c.harm(fs)
 			for range 2 { // the first start clears the evidence away
 				g = newRig(t, fs, h, 0)
@@ -285,6 +296,7 @@ func TestALedgerBoundsTheLossOfAnOriginsLastRecords(t *testing.T) {
 	const log = "log-0000000001"
 	for i := range 18 {
 		fs := g.fs.Clone()
+		spoilGuards(fs, log)
 		data := fs.Bytes(log)
 		copy(data[bytes.Index(data, h[i].Data):], "!!")
 		fs.Replace(log, data)

@@ -47,15 +47,8 @@ func (f *fileState) sawLog(number uint64, end int64) {
 
 func (r *Replica) encodeMeta() []byte {
 	r.files.ledger.held = r.files.ledger.held.Union(r.Held()) // after damage it is ahead
-	l := r.files.ledger
-	if !r.folder.WritesNewest() {
-		l.logEnd = 0
-	}
-	return l.encode(r.files.meta)
+	return r.files.ledger.encode(r.files.meta)
 }
-
-// UseNewestFormat says that no earlier release will have to read the folder.
-func (r *Replica) UseNewestFormat() { r.folder.Newest.Store(true) }
 
 func (r *Replica) stepFiles(now time.Duration) (next time.Duration) {
 	f, s := &r.files, &r.parcels

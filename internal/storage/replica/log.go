@@ -130,7 +130,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 	l := &r.log
 	entries, noted := r.joinNotes()
 	rotate, reclaim, audit := r.checkpoint.phase == wanted, r.loss.awaitsLog(), now >= l.auditAt
-	newLog := rotate || reclaim || l.file.writer == nil || l.file.writer.Outdated()
+	newLog := rotate || reclaim || l.file.writer == nil
 	if newLog {
 		l.proposed = nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/storage/disk"
 	"atoll/test/sim/memfs"
 )
 
@@ -56,6 +57,7 @@ func TestABadProposalInALogCostsItsBatchAndIsReported(t *testing.T) {
 	g.standBy(h)
 	fs := g.fs.Kill()
 	name, log := logBytes(t, fs)
+	spoilGuards(fs, name)
 	file, _ := fs.Reopen(name)
 	_, _ = file.WriteAt([]byte("rotten"), int64(bytes.Index(log, h[4].Data)))
 	next := newRig(t, fs, h, 0)
@@ -78,6 +80,6 @@ func TestOnlyTheTailKeepsAnswersOnDisk(t *testing.T) {
 	g.hold(batch(2, "proposed"))
 	g.addAll(history{batch(1, "committed")})
 	if _, log := logBytes(t, g.fs); !bytes.Contains(log, []byte("proposed")) || bytes.Contains(log, []byte("committed")) {
-		t.Errorf("the log is %q", bytes.TrimRight(log, "\x00"))
+		t.Errorf("the log is %q", bytes.TrimRight(log, disk.Filler))
 	}
 }

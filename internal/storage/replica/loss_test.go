@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/storage/disk"
 	"atoll/test/sim/memfs"
 )
 
@@ -16,7 +17,7 @@ var harms = map[string]func(fs *memfs.FS, name string){
 	"replaced": func(fs *memfs.FS, name string) { fs.Replace(name, make([]byte, len(fs.Bytes(name)))) },
 	"emptied":  func(fs *memfs.FS, name string) { _ = fs.Truncate(name, 0) },
 	"clipped": func(fs *memfs.FS, name string) {
-		_ = fs.Truncate(name, int64(len(strings.TrimRight(string(fs.Bytes(name)), "\x00"))/2))
+		_ = fs.Truncate(name, int64(len(strings.TrimRight(string(fs.Bytes(name)), disk.Filler+"\x00"))/2))
 	},
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 
 	"atoll/internal/storage/disk"
 )
@@ -39,7 +38,7 @@ func Open(cfg Config) (*Replica, error) {
 	if cfg.CheckpointBytes <= 0 {
 		cfg.CheckpointBytes = DefaultCheckpointBytes
 	}
-	r := &Replica{cfg: cfg, folder: disk.Folder{FS: cfg.FS, Mesh: cfg.Mesh, Node: cfg.Node, Inventory: new(disk.Inventory), Newest: new(atomic.Bool)}}
+	r := &Replica{cfg: cfg, folder: disk.Folder{FS: cfg.FS, Mesh: cfg.Mesh, Node: cfg.Node, Inventory: new(disk.Inventory)}}
 	for i := range r.lanes {
 		r.lanes[i] = new(lane)
 	}
@@ -64,7 +63,6 @@ func (r *Replica) open() error {
 	if err != nil {
 		return err
 	}
-	r.folder.Newest.Store(len(files) > 0 && meta.Version == disk.Version)
 	p, err := replayInBothOrders(replayPlan{folder: r.folder, ledger: r.files.ledger, files: r.files.ledger.current(files), maxBytes: r.cfg.MaxBytes,
 		hasNotes: meta.Version >= firstWithReminders, keepsOrphans: r.cfg.KeepsOrphans && meta.Version >= firstWithReminders})
 	if err != nil {

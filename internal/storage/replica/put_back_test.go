@@ -16,7 +16,6 @@ func TestAHoleDoesNotExcuseALogThatWasPutBack(t *testing.T) {
 	const log = "log-0000000001"
 	h := newHistory(3, 20)
 	g := newRig(t, memfs.New(1), h, 0)
-	g.UseNewestFormat()
 	g.addAll(h[:10])
 	earlier := g.fs.Bytes(log)
 	g.addAll(h[10:15])
@@ -48,7 +47,6 @@ func TestAnEarlierCopyOfTheNewestLogIsDoubted(t *testing.T) {
 		} else if fs.Born("meta") == 0 {
 			t.Skip("this file system has no birth times")
 		}
-		g.UseNewestFormat()
 		return g
 	}
 	g, log := open(), filepath.Join(dir, "log-0000000001")

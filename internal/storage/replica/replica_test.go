@@ -53,7 +53,7 @@ func TestBatchesShareASync(t *testing.T) {
 	}
 	g.wait(0)
 	g.wantHeld(h.records())
-	if ops := g.fs.Ops() - before; ops > 3*4 {
+	if ops := g.fs.Ops() - before; ops > 3*5+5 { // each with two guards, a frame and a seal; and five pages of filler
 		t.Errorf("%d operations for what should be three syncs", ops)
 	}
 }
@@ -225,7 +225,7 @@ func TestParcelThatDoesNotFitGoesWithTheCopy(t *testing.T) {
 func TestCheckpointThatDoesNotFitLeavesTheDiskHealthy(t *testing.T) {
 	g, _ := start(t, 0)
 	g.addAll(history{bulky(1)})
-	g.fs.SetCapacity(g.fs.Used() + record.MaxValueBytes/2)
+	g.fs.SetCapacity(g.fs.Used() + 2*disk.GuardsEnd + record.MaxValueBytes/4)
 	g.checkpoint.repair = true
 	for range 1000 {
 		g.wait(10 * time.Millisecond)
@@ -257,7 +257,7 @@ func TestCheckpointsBoundTheFolderAndKeepTheTail(t *testing.T) {
 		if strings.HasPrefix(names[0], "checkpoint") { // this disk counts the hole in it, and half is in that sum
 			history += disk.GapBytes / 2
 		}
-		if len(names) > 5 || g.fs.Used()-history > 24<<10 {
+		if len(names) > 5 || g.fs.Used()-history > 24<<10+2*disk.GuardsEnd {
 			t.Fatalf("after %d batches: %d bytes in %v", i, g.fs.Used(), names)
 		}
 	}

@@ -101,9 +101,6 @@ func tryRig(t *testing.T, fs *memfs.FS, h history, seed uint64, checkpointBytes 
 			}
 			g.applied = append(g.applied, b)
 		}})
-	if err == nil && seed%2 == 1 {
-		g.UseNewestFormat()
-	}
 	return g, err
 }
 

@@ -36,7 +36,7 @@ def test():
                 shutil.copy(mesh.dir / "copy" / log.name, log)
             else:
                 content = log.read_bytes()
-                log.write_bytes(content[: len(content.rstrip(b"\0")) - 32].ljust(len(content), b"\0"))
+                log.write_bytes(content[: len(content.rstrip(b"~blanks\x7f\0")) - 32].ljust(len(content), b"\0"))
             sleep(3)
             mesh.split("a-2", "a-4")
             mesh.fault("start", node="a-2")

@@ -29,7 +29,7 @@ func TestADamagedLog(t *testing.T) {
 			must(t, err)
 			log, err := os.ReadFile(slices.Max(logs))
 			must(t, err)
-			must(t, os.WriteFile(slices.Max(logs), harm(log, disk.GuardsEnd+(len(bytes.TrimRight(log, "\x00"))-disk.GuardsEnd)/10), 0o600))
+			must(t, os.WriteFile(slices.Max(logs), harm(log, disk.GuardsEnd+(len(bytes.TrimRight(log, disk.Filler))-disk.GuardsEnd)/10), 0o600))
 			host.start().awaitLog("damaged")
 			tr.verify()
 		})

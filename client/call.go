@@ -228,9 +228,6 @@ func (k *call) doubt(cause error) {
 
 // unsent notes an attempt that failed, and adds no doubt.
 func (k *call) unsent(cause error) {
-	if k.kind == read {
-		cause = forRead(cause)
-	}
 	if k.stage == sending {
 		k.reply.Err = cause
 	} else if k.stage == resending {

@@ -162,8 +162,6 @@ func (c *Client) attempt(ctx context.Context, until time.Time, calls []*call, cn
 	}
 	if cn != nil {
 		replies, err = c.send(ctx, cn, calls)
-	} else if unmet(err) && !slices.ContainsFunc(calls, (*call).needsSession) {
-		replies, err = c.sendBare(ctx, s, calls)
 	}
 	stopped, stuck, refused, keep := c.stopped(ctx), false, false, false
 	for i, k := range calls {

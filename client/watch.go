@@ -122,7 +122,7 @@ func (w *watch) follow(ctx context.Context, s *stay) error {
 func (c *Client) listen(ctx context.Context, s *stay, in *inbox) error {
 	cn, err := c.dial(ctx, s.addr, s)
 	if err != nil {
-		return forRead(err)
+		return err
 	}
 	defer cn.close()
 	defer context.AfterFunc(ctx, cn.close)()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +19,8 @@ func newInitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Found a new mesh on this machine",
-		Long: `Founds a mesh in an empty folder, and makes its secret unless given one.
+		Long: `Founds a mesh in an empty folder, and makes its secret, unless given one
+from "atoll new-secret".
 
 Run it once, on one machine. Every other node joins with "atoll serve --secret-file".`,
 		Args: cobra.NoArgs,
@@ -50,10 +50,7 @@ func runInit(cmd *cobra.Command, flags *folderFlags) error {
 	if err != nil {
 		return err
 	}
-	if secret.Weak(meshSecret) {
-		return errors.New("that secret could be guessed: give a longer, random one, or give none and one is made")
-	}
-	if err := member.Found(folder, flags.id, meshSecret, secret.Drawn(meshSecret, time.Now())...); err != nil {
+	if err := member.Found(folder, flags.id, meshSecret); err != nil {
 		if made {
 			err = errors.Join(err, folder.Remove(secretFile))
 		}

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"atoll/cmd/atoll/console"
-	"atoll/internal/data/secret"
 	"atoll/internal/role/member"
 	"atoll/internal/storage/disk"
 )
@@ -53,7 +51,7 @@ func runRecover(cmd *cobra.Command, flags *folderFlags, copyOf *string) error {
 	}
 	defer folder.Close()
 	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-	keys, err := member.Recover(folder, cmp.Or(*copyOf, flags.id), meshSecret, rand.Uint32(), log, secret.Drawn(meshSecret, time.Now())...)
+	keys, err := member.Recover(folder, cmp.Or(*copyOf, flags.id), meshSecret, rand.Uint32(), log)
 	if err != nil {
 		return fmt.Errorf("recover %s: %w", flags.dir, err)
 	}

@@ -163,7 +163,7 @@ func TestARollingUpgradeFailsNoWrite(t *testing.T) {
 func TestTheNodesThatAnOldFolderKnowsHoldTheLevelUntilTheyAreForgotten(t *testing.T) {
 	dir := t.TempDir()
 	meshtest.Must(t, os.CopyFS(dir, os.DirFS("../../internal/storage/replica/testdata/format4")))
-	flags := append([]string{"--secret-file", fileWith(t, "secret", "only-for-the-format-4-fixture")}, anyLoopbackPorts...)
+	flags := append([]string{"--secret-file", successorOf(t, "only-for-the-format-4-fixture")}, anyLoopbackPorts...)
 	old := serveNode(t, append([]string{"--dir", dir}, flags...)...)
 	added := serveNode(t, append([]string{"--dir", t.TempDir(), "--id", "new", "--site", "hq", "--ram-gib", "1", "--seed", old.mesh}, flags...)...)
 	u := user{t, added.Options().Addr}

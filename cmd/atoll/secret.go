@@ -11,6 +11,7 @@ import (
 
 func newSecretCommand() *cobra.Command {
 	var flags folderFlags
+	var newMesh bool
 	cmd := &cobra.Command{
 		Use:   "new-secret",
 		Short: "Print a new secret for this node's mesh",
@@ -19,24 +20,30 @@ changes nothing. To bring the new secret into use with no outage:
 
   1. Restart each node in turn with the new secret in --secret-file, and the
      present one in --old-secret-file.
-  2. Once every node has done so, restart each again without the old one.`,
+  2. Once every node has done so, restart each again without the old one.
+
+A secret that a person chose no longer starts a node. Run this once with it, and
+start every node with the result. The mesh keeps its data, but not its tokens.`,
 		Example: "  (umask 077; atoll new-secret --secret-file mesh.secret > next.secret)",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if newMesh {
+				return printLine(cmd, "%s", secret.First())
+			}
 			if _, err := flags.load(cmd); err != nil {
 				return err
 			}
-			present, err := flags.secret(warnOfMode(cmd))
+			present, err := flags.anySecret(warnOfMode(cmd))
 			if errors.Is(err, errNoSecret) {
 				err = fmt.Errorf("%w in %s: give the present one with --secret-file", err, flags.dir)
 			}
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", secret.MeshOf(present).Next())
-			return err
+			return printLine(cmd, "%s", secret.Next(present))
 		},
 	}
 	flags.add(cmd.Flags())
+	cmd.Flags().BoolVar(&newMesh, "new-mesh", false, `print a secret to found a mesh with, by "atoll init --secret-file"`)
 	return cmd
 }

@@ -2,11 +2,16 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"atoll/internal/data/secret"
+	"atoll/internal/data/session"
+	"atoll/internal/role/member"
+	"atoll/internal/storage/disk"
 	"atoll/test/drill/meshtest"
 )
 
@@ -63,7 +68,7 @@ func TestChangingTheSecretKeepsDataAndTokens(t *testing.T) {
 		return strings.Contains(out, "Cannot link") && strings.Contains(out, "another mesh's")
 	})
 
-	foreign := fileWith(t, "foreign", "a secret that was made by hand")
+	foreign := fileWith(t, "foreign", string(secret.First()))
 	err = prepareAtoll(ctx, io.Discard, "serve", "--show-settings", "--dir", dirs[0], "--secret-file", foreign, "--old-secret-file", next)()
 	if err == nil || !strings.Contains(err.Error(), "atoll new-secret") {
 		t.Fatalf("a secret of another mesh: %v", err)
@@ -84,11 +89,48 @@ func TestShowSettingsRefusesWhatAStartWould(t *testing.T) {
 		"app port":        {"--resp", "127.0.0.1"},
 		"mesh port":       {"--listen", "7379"},
 		"TLS":             {"--tls-cert", "missing.pem", "--tls-key", "missing.pem"},
-		"another mesh":    {"--secret-file", fileWith(t, "other", "a secret that was made by hand")},
+		"another mesh":    {"--secret-file", fileWith(t, "other", string(secret.First()))},
 		"--copy-of":       {"--id", "bravo"},
 	} {
 		if err := check(args...); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v: got %v, want %q", args, err, want)
 		}
+	}
+}
+
+// successorOf is a file with what "atoll new-secret" makes of a secret.
+func successorOf(t *testing.T, present string) string {
+	var printed bytes.Buffer
+	meshtest.Must(t, prepareAtoll(t.Context(), &printed, "new-secret", "--dir", t.TempDir(), "--secret-file", fileWith(t, "present", present))())
+	return fileWith(t, "next", printed.String())
+}
+
+func TestNoNodeRunsWithAChosenSecretAndItsFolderGoesOnWithTheNext(t *testing.T) {
+	t.Parallel()
+	const phrase = "tide and gull, wharf 81 by kelp"
+	dir, chosen, next := t.TempDir(), fileWith(t, "chosen", phrase), successorOf(t, phrase)
+	folder, err := disk.OS(dir)
+	meshtest.Must(t, err)
+	meshtest.Must(t, errors.Join(member.Found(folder, "old", []byte(phrase)), folder.Close()))
+	for _, args := range [][]string{
+		{"init", "--dir", t.TempDir(), "--secret-file", chosen},
+		{"recover", "--dir", dir, "--secret-file", chosen},
+		{"serve", "--show-settings", "--dir", dir, "--secret-file", chosen},
+		{"serve", "--show-settings", "--dir", dir, "--secret-file", next, "--old-secret-file", chosen},
+	} {
+		if err := prepareAtoll(t.Context(), io.Discard, append(args, "--id", "old")...)(); err == nil || !strings.Contains(err.Error(), "not made by atoll") {
+			t.Errorf("%q gave %v", args, err)
+		}
+	}
+
+	old := serveNode(t, append([]string{"--dir", dir, "--id", "old", "--secret-file", next}, anyLoopbackPorts...)...)
+	serveNode(t, append([]string{"--dir", t.TempDir(), "--id", "new", "--secret-file", next, "--seed", old.mesh}, anyLoopbackPorts...)...)
+	app := user{t, old.Options().Addr}
+	app.await("OK", "set", "beds", "12")
+	token, name, err := session.Parse([]byte(app.ask("ATOLL.SESSION IFLOST")))
+	meshtest.Must(t, err)
+	guess := secret.MeshOf([]byte(phrase))
+	if checked, _ := token.Checked(guess.ID(), 0, 0); name == guess.Token() || token.Seal == 0 || checked.Seal != 0 {
+		t.Errorf("the chosen secret explains the name %x or the seal %x", name, token.Seal)
 	}
 }

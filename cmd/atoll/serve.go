@@ -199,13 +199,13 @@ func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
 	} else if err != nil {
 		return cfg, err
 	}
-	if secret.Weak(cfg.Secret) { // a mesh that was founded with it must go on
-		log.Warn(`the mesh's secret could be guessed: change it with "atoll new-secret"`)
-	}
 	if cfg.OldSecret, err = settings.ReadSecret(f.oldSecretFile, oldSecretVariable, warn); err != nil {
 		return cfg, fmt.Errorf(`read the old secret: %w; once the change is over, take that setting out`, err)
 	}
 	if len(cfg.OldSecret) > 0 {
+		if !secret.Made(cfg.OldSecret) {
+			return cfg, errors.New("the old secret was not made by atoll, so it could be guessed: start without it, and give every node the new one")
+		}
 		if secret.MeshOf(cfg.OldSecret) != secret.MeshOf(cfg.Secret) {
 			return cfg, errors.New(`the secret and the old secret belong to different meshes; make the new one with "atoll new-secret"`)
 		}

@@ -113,8 +113,8 @@ func TestMistakesAreNamed(t *testing.T) {
 	}
 	for want, args := range map[string][]string{
 		"already holds":     {"init", "--dir", dir},
-		"too short":         {"init", "--dir", empty, "--id", "a", "--secret-file", short},
-		"could be guessed":  {"init", "--dir", empty, "--id", "a", "--secret-file", fileWith(t, "weak", "aaaaaaaaaaaaaaaa")},
+		"--new-mesh":        {"init", "--dir", empty, "--id", "a", "--secret-file", short},
+		"not made by atoll": {"init", "--dir", empty, "--id", "a", "--secret-file", fileWith(t, "weak", "aaaaaaaaaaaaaaaa")},
 		"still the old one": {"serve", "--dir", dir, "--old-secret-file", filepath.Join(dir, secretFile)},
 		"1 to 63 letters":   {"init", "--dir", empty, "--id", "a b"},
 		`run "atoll init"`:  {"serve", "--dir", empty, "--id", "a"},

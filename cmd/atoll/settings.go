@@ -88,7 +88,20 @@ func checkName(flag, name string) error {
 // errNoSecret means that no secret was given, and the folder has none.
 var errNoSecret = errors.New("no mesh secret")
 
+var errChosenSecret = errors.New(`the secret was not made by atoll, or has been altered. A captured packet would let anyone guess it. ` +
+	`If a mesh has used it, run "atoll new-secret" once, and give every node the result: the data stays. ` +
+	`For a new mesh, give "atoll init" no secret, or one from "atoll new-secret --new-mesh"`)
+
+// secret is the mesh's secret, if a node may run with it.
 func (f *folderFlags) secret(warn func(path string)) ([]byte, error) {
+	text, err := f.anySecret(warn)
+	if err == nil && !secret.Made(text) {
+		return nil, errChosenSecret
+	}
+	return text, err
+}
+
+func (f *folderFlags) anySecret(warn func(path string)) ([]byte, error) {
 	path := f.secretFile
 	if path == "" && os.Getenv(secretVariable) == "" {
 		path = filepath.Join(f.dir, secretFile)
@@ -100,8 +113,8 @@ func (f *folderFlags) secret(warn func(path string)) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the mesh's secret: %w", err)
 	}
-	if len(text) < secret.MinBytes {
-		return nil, fmt.Errorf("the mesh's secret is too short: want %d characters or more", secret.MinBytes)
+	if len(text) == 0 {
+		return nil, errors.New("the mesh's secret is empty")
 	}
 	return text, nil
 }

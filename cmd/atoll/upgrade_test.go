@@ -16,7 +16,7 @@ func TestANodeServesTheFolderOfRelease010(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
 			meshtest.Must(t, os.CopyFS(dir, os.DirFS("../../internal/storage/replica/testdata/format4")))
-			flags := append([]string{"--secret-file", fileWith(t, "secret", "only-for-the-format-4-fixture"),
+			flags := append([]string{"--secret-file", successorOf(t, "only-for-the-format-4-fixture"),
 				"--clock-offset-file", fileWith(t, "offset", offset)}, anyLoopbackPorts...)
 			old := serveNode(t, append([]string{"--dir", dir}, flags...)...)
 			added := serveNode(t, append([]string{"--dir", t.TempDir(), "--id", "new", "--site", "hq", "--ram-gib", "1", "--seed", old.mesh}, flags...)...)

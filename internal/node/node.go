@@ -15,6 +15,7 @@ import (
 	"atoll/internal/api/server"
 	"atoll/internal/api/web"
 	"atoll/internal/data/record"
+	"atoll/internal/data/secret"
 	"atoll/internal/role/cache"
 	"atoll/internal/role/member"
 	"atoll/internal/storage/disk"
@@ -99,7 +100,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	node := newObserver(backend{l.node, l}, cfg.Version)
 	memory, _ := usableMemory(machineMemory())
 	srv, err := server.New(server.Config{
-		TokenNames: l.node.TokenNames, Node: record.WriterOf(cfg.ID), Password: cfg.Password, Timeout: cfg.Timeout,
+		Mesh: secret.MeshOf(cfg.Secret), Node: record.WriterOf(cfg.ID), Password: cfg.Password, Timeout: cfg.Timeout,
 		MaxConnections: cfg.MaxConnections, Folder: cfg.FS, Boot: bootID(), Version: cfg.Version, Log: cfg.Log, Tight: l.node.Tight, Lost: l.node.Lost,
 		Users: node, Secret: string(cfg.Secret), WithBroker: l.withBroker, Memory: memory, WriteTrip: l.node.WriteTrip,
 	}, node)

@@ -17,6 +17,8 @@
 
 **Cost.** About 20 bytes at the start of each link, only in such meshes. A token of a site that was founded apart gets `ERR`, where it got `STALE`, until a first file or link has come from there. A Go client of 0.4.0 whose session has another name of the same mesh refuses `Resume` of a token with the oldest.
 
+**Since replaced** by [refusing chosen secrets](../decisions/only-drawn-secrets.md), which closes what follows.
+
 **Left.** A mesh that release 0.4.0 or earlier founded with a given secret keeps its name (`TestOpenATokenOfAnEarlierReleasesMeshLetsAGivenSecretBeTested`). No new name can close that:
 
 - The tokens that it has given out already hold the hash.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/secret"
 	"atoll/internal/data/session"
 	"atoll/internal/island/order"
 )
@@ -114,8 +115,8 @@ func (c *conn) waitFor(floor int64) time.Duration {
 }
 
 func (c *conn) sealed(t session.Token) session.Token {
-	if keys := c.server.sealKeys(); len(keys) > 0 {
-		return t.Sealed(keys[0], max(c.doubted, c.server.ceilingAt(c.now)))
+	if mesh := c.server.cfg.Mesh; mesh != (secret.Mesh{}) {
+		return t.Sealed(mesh.ID(), max(c.doubted, c.server.ceilingAt(c.now)))
 	}
 	return t
 }

@@ -77,7 +77,7 @@ func TestAFloorHoldsUpNoIncrementAndNoOtherKey(t *testing.T) {
 
 func TestOnlyANodeCanPutAFloorFarAhead(t *testing.T) {
 	const ahead = 24 * time.Hour
-	cfg := Config{TokenNames: onlyName(secret.Mesh{1})}
+	cfg := Config{Mesh: secret.Mesh{1}}
 	f, fast := start(t, cfg), start(t, cfg)
 	fast.lead.Store(ahead.Milliseconds())
 	ifLost := func(f *fake) session.Token {
@@ -102,7 +102,7 @@ func TestOnlyANodeCanPutAFloorFarAhead(t *testing.T) {
 
 // It knows no seal, and takes only the floor of a token from IFLOST.
 func TestAnOldGoClientsDoubtFromAClockThatIsAheadIsTakenOn(t *testing.T) {
-	cfg := Config{TokenNames: onlyName(secret.Mesh{1})}
+	cfg := Config{Mesh: secret.Mesh{1}}
 	f, fast := start(t, cfg), start(t, cfg)
 	fast.lead.Store(time.Hour.Milliseconds())
 	c := fast.dial()

@@ -302,7 +302,7 @@ func (c *conn) run(k *call) bool {
 		return false
 	case k.cmd.kind == read || k.cmd.kind == peek:
 		return c.answerFromStore(k)
-	case k.cmd.listens && !c.subscribed(k), k.cmd.kind == resume && c.awaitsName(k.args):
+	case k.cmd.listens && !c.subscribed(k):
 		return false
 	default:
 		k.cmd.run(c, k.args)

@@ -79,8 +79,8 @@ type Backend interface {
 
 // Config sets up a Server. Zero numbers take the defaults.
 type Config struct {
-	// TokenNames tell this mesh's session tokens from another's. It is nil for a mesh with no name.
-	TokenNames     func() secret.Names
+	// Mesh tells this mesh's session tokens from another's, and seals their floors. It is zero for a mesh with no name.
+	Mesh           secret.Mesh
 	Node           record.Writer // names this node in them
 	Password       string        // empty for none
 	Timeout        time.Duration // every command is answered this soon after it arrives

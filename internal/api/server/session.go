@@ -25,8 +25,6 @@ type memory struct {
 	resumed bool              // it has taken on a token
 	receipt receipt
 
-	tokenName tokenName
-
 	// These tell a session that two apps are using from one that has moved; see wentOn.
 	outOfTurn   bool          // a write has been refused so, since the app last went on
 	retries     int           // of such writes, since one was saved
@@ -130,32 +128,26 @@ func (c *conn) token(args [][]byte) {
 		c.out.Error(arityError("atoll.session"))
 		return
 	}
-	mesh, hasName := c.meshName()
+	mesh := c.server.cfg.Mesh
 	// IFLOST keeps a write that a lost connection left unanswered below the session's next; that gain was not measured. A
 	// client must ask for it, since it has to keep the token. Use it in any client that moves a session between nodes, as
 	// the Go client does. See journal/decisions/session-order.md.
 	if len(args) == 2 && named(args[1], "iflost") {
-		if c.tokenName.refusedIfLost = !hasName; hasName {
-			c.tokenIfLost(mesh)
-		} else {
-			c.refuseToken(errUnmet)
-		}
-		return
-	}
-	if c.tokenName.refusedIfLost || !hasName && len(args) == 1 {
-		c.tokenName.refusedIfLost = false
-		c.refuseToken(errUnmet)
+		c.tokenIfLost(mesh.Token())
 		return
 	}
 	taken, process := c.taken, c.server.process
 	if len(args) == 2 {
-		more, from, err := c.server.decodeToken(args[1])
+		more, from, err := session.Parse(args[1])
+		if err == nil && from != mesh.Token() {
+			err = session.ErrOtherMesh
+		}
 		if err != nil {
-			c.refuseToken(err)
+			c.out.Error("ERR " + err.Error())
 			return
 		}
 		var explained bool
-		if more, explained = more.Checked(c.server.sealKeys(), taken.Seal, c.server.bestTime(c.now)); !explained {
+		if more, explained = more.Checked(mesh.ID(), taken.Seal, c.server.bestTime(c.now)); !explained {
 			c.out.Error(errTokenAhead)
 			return
 		}
@@ -164,7 +156,7 @@ func (c *conn) token(args [][]byte) {
 		if more.ID != taken.ID {
 			taken.Left = nil
 		}
-		taken, mesh = taken.Join(more), from
+		taken = taken.Join(more)
 		taken.ID = cmp.Or(more.ID, session.NewID(more.Process))
 	} else {
 		taken.ID = c.sessionID()
@@ -172,13 +164,13 @@ func (c *conn) token(args [][]byte) {
 	meshTime := c.server.backend.MeshTime(c.now)
 	taken = taken.Aged(meshTime).UsedAt(uint32(c.server.cfg.Node), process, meshTime)
 	taken = c.sealed(taken)
-	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
+	token, err := encodeToken(mesh.Token(), taken.Join(session.Token{Process: process, There: c.seen}))
 	if err != nil {
-		c.refuseToken(err)
+		c.out.Error("ERR " + err.Error())
 		return
 	}
 	c.taken, c.brought, c.joined = taken, taken.Need(process), meshTime
-	c.resumed, c.tokenName = c.resumed || len(args) == 2, tokenName{mesh: mesh, isSet: true}
+	c.resumed = c.resumed || len(args) == 2
 	c.firstRead.spared = len(taken.There)+len(taken.Elsewhere) > 0
 	c.out.Bulk(token)
 }

@@ -52,7 +52,7 @@ func TestASessionHasOneIDOnEveryConnection(t *testing.T) {
 }
 
 func TestSessionTokens(t *testing.T) {
-	f := start(t, Config{TokenNames: onlyName(secret.Mesh{8: 7})})
+	f := start(t, Config{Mesh: secret.Mesh{8: 7}})
 	here, elsewhere := frontier.Range{Origin: 1, First: 1, Last: 1}, frontier.Range{Origin: 2, First: 1, Last: 1}
 	servedHere := func(brought ...frontier.Range) string {
 		token, _ := encodeToken(7, session.Token{Process: f.server.process, There: frontier.Of(here).Union(brought), Elsewhere: brought})

@@ -10,9 +10,6 @@ const (
 	TooManyIDs = "too many IDs"
 )
 
-// Unmet follows TRYAGAIN from ATOLL.SESSION. The node still reports on itself.
-const Unmet = "this node has yet to meet its mesh"
-
 // After STALE. The node is in touch with its island, and will serve the read once a merge has ended.
 const (
 	OnItsWay   = "still on its way" // also after TRYAGAIN

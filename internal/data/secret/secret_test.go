@@ -2,48 +2,52 @@ package secret
 
 import (
 	"bytes"
+	"crypto/rand"
+	"strings"
 	"testing"
 )
 
+const someName = "atoll-mesh-0123456789abcdef01234567-"
+
 // Folders and tokens that exist carry these names.
 func TestNamesOfAFirstSecretNeverChange(t *testing.T) {
-	if m := MeshOf([]byte("the secret of a test mesh")); m.ID() != "10ca35ccfc2c43da" || m.Token() != 0xb3773478 {
-		t.Fatalf("got %s and %#x", m.ID(), m.Token())
+	first := []byte("the secret of a test mesh")
+	if Folders(first) != "10ca35ccfc2c43da" || MeshOf(first).Token() != 0xb3773478 {
+		t.Fatalf("got %s and %#x", Folders(first), MeshOf(first).Token())
 	}
 }
 
 func TestLaterSecretsKeepTheMesh(t *testing.T) {
-	mesh := MeshOf(First())
-	second := mesh.Next()
-	third := MeshOf(second).Next()
-	if MeshOf(third) != mesh || bytes.Equal(second, third) {
-		t.Fatalf("%s, then %s", second, third)
+	for _, first := range [][]byte{First(), []byte(rand.Text() + rand.Text()), []byte(someName + "typed after a name"), Next([]byte("a chosen phrase"))} {
+		second := Next(first)
+		third := Next(second)
+		if MeshOf(third) != MeshOf(first) || Folders(third) != Folders(first) || bytes.Equal(second, third) || !Made(second) || !Made(third) {
+			t.Errorf("%s, then %s and %s", first, second, third)
+		}
 	}
-	if MeshOf(First()) == mesh {
+	if MeshOf(First()) == MeshOf(First()) {
 		t.Fatal("two new meshes have one name")
 	}
-	if guessable := second[:bytes.LastIndexByte(second, '-')+MinBytes]; MeshOf(guessable) == mesh {
-		t.Fatalf("%s passes for a secret of the mesh", guessable)
+}
+
+func TestAChosenSecretsSuccessorKeepsItsFoldersAndOwesItNoName(t *testing.T) {
+	chosen := []byte("a phrase that someone chose")
+	one, other := Next(chosen), Next(chosen)
+	if Folders(one) != Folders(chosen) || MeshOf(one).ID() == MeshOf(other).ID() || MeshOf(one).Token() == MeshOf(other).Token() {
+		t.Fatalf("%s and %s", one, other)
 	}
 }
 
-func TestAMadeSecretCannotBeTestedAgainstItsMeshsName(t *testing.T) {
-	made := First()
-	guess := append(made[:bytes.LastIndexByte(made, '-')+1], "any other text at all"...)
-	if MeshOf(guess) != MeshOf(made) || !later.Match(made) {
-		t.Fatalf("the name depends on the secret part of %s", made)
+func TestOnlyDrawnSecretsCountAsMade(t *testing.T) {
+	for _, text := range []string{"", "correct horse battery staple", "9f27c04be1d8a6359f27c04be1d8a635", someName + "9f27c04be1d8a635",
+		someName + strings.Repeat("A", 52), strings.Repeat("X", 52), string(First()[:80]), string(First()) + "!"} {
+		if Made([]byte(text)) {
+			t.Errorf("%q counts as made", text)
+		}
 	}
-}
-
-func TestWeakSecrets(t *testing.T) {
-	name := "atoll-mesh-0123456789abcdef01234567-"
-	for text, want := range map[string]bool{
-		"aaaaaaaaaaaaaaaa": true, "1234567890123456": true, "abcdefghijklmnopqrstuvwxyz": true, name + "aaaaaaaaaaaaaaaa": true,
-		"correct horse battery staple": true, "TheQuickBrownFoxJumpsOverTheLazyDog": true, "please-change-me-in-production": true, "P@ssw0rd-2024-atoll": true,
-		"9f27c04be1d8a635": false, name + "9f27c04be1d8a635": false, string(First()): false,
-	} {
-		if Weak([]byte(text)) != want {
-			t.Errorf("%s is weak: %v", text, !want)
+	for range 10_000 {
+		if drawn := First(); !Made(drawn) {
+			t.Fatalf("%s does not count as made", drawn)
 		}
 	}
 }

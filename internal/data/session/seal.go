@@ -71,8 +71,8 @@ func (t Token) Sealed(key string, reached int64) Token {
 
 // Checked is t without a false seal. It reports whether the seal or the mesh time explains all of its floors.
 // known is a seal that needs no check.
-func (t Token) Checked(keys []string, known Seal, meshTime int64) (_ Token, explained bool) {
-	if t.Seal != 0 && t.Seal != known && !slices.ContainsFunc(keys, func(key string) bool { return t.Seal == SealOf(key, t.Seal.time()) }) {
+func (t Token) Checked(key string, known Seal, meshTime int64) (_ Token, explained bool) {
+	if t.Seal != 0 && t.Seal != known && t.Seal != SealOf(key, t.Seal.time()) {
 		t.Seal = 0
 	}
 	return t, t.top() <= max(meshTime, t.Seal.time())+MaxLife.Milliseconds()

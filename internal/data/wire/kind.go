@@ -90,6 +90,4 @@ const (
 	KindLongTurn  // package member
 	KindUserMarks // package users, from wire version 7
 	KindOffsite   // package member, only up and down the tree
-
-	KindTokenNames // package member, from wire version 7
 )

@@ -19,7 +19,6 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/level"
-	"atoll/internal/data/secret"
 	"atoll/internal/data/users"
 	"atoll/internal/data/wire"
 )
@@ -47,24 +46,16 @@ type Manifest struct {
 	Records    frontier.Frontier
 	StoreBytes int64
 	chunks     uint64
-	TokenNames secret.Names
 }
 
 func (m *Manifest) append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendBytes(wire.AppendBytes(append(b, byte(m.Level)), m.Node), m.Site), m.MeshTime)
 	b = m.Records.Append(m.Users.Append(wire.AppendBytes(wire.AppendBytes(b, m.Levels), m.Directory)))
-	if b = wire.AppendUint(wire.AppendInt(b, m.StoreBytes), m.chunks); len(m.TokenNames) > 0 {
-		b = m.TokenNames.Append(b)
-	}
-	return b
+	return wire.AppendUint(wire.AppendInt(b, m.StoreBytes), m.chunks)
 }
 
 func readManifest(r *wire.Reader) Manifest {
-	m := Manifest{level.Level(r.Byte()), r.Text(), r.Text(), r.Int(), r.Bytes(), r.Bytes(), users.ReadTable(r), frontier.Read(r), r.Int(), r.Uint(), nil}
-	if r.Len() > 0 {
-		m.TokenNames = secret.ReadNames(r)
-	}
-	return m
+	return Manifest{level.Level(r.Byte()), r.Text(), r.Text(), r.Int(), r.Bytes(), r.Bytes(), users.ReadTable(r), frontier.Read(r), r.Int(), r.Uint()}
 }
 
 // begin gives the header and the cipher of the file that has a salt.

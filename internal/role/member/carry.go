@@ -113,7 +113,7 @@ func (n *Node) CarryOut(now time.Duration) *Carry {
 			if packing = false; packings == maxPackings || !n.carryWordLapsed(now, lapses) {
 				// Only now, so that it names every node, user and level that the records rest on.
 				packed = carry.NewOutgoing(n.cfg.Secret, n.env.Rand, carry.Manifest{Level: n.Level().Mesh, Node: n.cfg.ID, Site: n.cfg.Site, MeshTime: n.clock.Now(now),
-					Levels: n.levels.Export(), Directory: n.mesh.ExportDirectory(), Users: n.Users(), TokenNames: n.tokenNames.drawn, StoreBytes: n.replica.Store().Stats().Bytes}, p)
+					Levels: n.levels.Export(), Directory: n.mesh.ExportDirectory(), Users: n.Users(), StoreBytes: n.replica.Store().Stats().Bytes}, p)
 			}
 			n.oweCarryWord(now)
 		})

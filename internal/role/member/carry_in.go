@@ -63,7 +63,6 @@ func (c *carryIn) admit(now time.Duration) error {
 	}
 	// As on a new link, these come before any record.
 	n.users.Take(now, m.Users, func() { c.usersSaved = true })
-	n.takeTokenNames(m.TokenNames)
 	n.metaCheckAt = now
 	return errors.Join(n.levels.Message(now, wire.NewReader(m.Levels)), n.mesh.ImportDirectory(m.Directory))
 }

@@ -17,7 +17,6 @@ type handler struct{ *Node }
 func (n handler) LinkUp(now time.Duration, peer string) {
 	n.users.LinkUp(peer)
 	n.levels.LinkUp(peer)
-	n.tellTokenNames(peer)
 	n.explainSilence(now, peer)
 	n.mesh.LinkUp(now, peer)
 	n.route.linksChanged = true
@@ -134,8 +133,6 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.health.Message(now, peer, kind, r)
 	case wire.KindLevel:
 		return n.levels.Message(now, r)
-	case wire.KindTokenNames:
-		return n.onTokenNames(r)
 	case wire.KindSurvey:
 		return n.surveyor.Message(now, r)
 	case wire.KindToHolder:

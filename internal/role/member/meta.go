@@ -55,7 +55,6 @@ type meta struct {
 
 	bystanders []string          // see stock.Holder
 	handedOn   frontier.Frontier // see present.Position
-	tokenNames secret.Names
 
 	ran        time.Duration // in all its runs
 	milestones []milestone
@@ -75,7 +74,7 @@ func (m meta) encode() []byte {
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
 	b = cmp.Or(m.users, new(users.Table)).Append(wire.AppendBytes(b, []byte(m.level)))
-	stocks := len(m.bystanders)+len(m.handedOn)+len(m.tokenNames) > 0
+	stocks := len(m.bystanders)+len(m.handedOn) > 0
 	clocks := m.lead.lostTo != 0 || len(m.settings) > 0 || stocks
 	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 || clocks {
 		b = m.upgrade.Append(b)
@@ -85,9 +84,6 @@ func (m meta) encode() []byte {
 	}
 	if stocks {
 		b = wire.AppendList(m.handedOn.Append(b), m.bystanders, func(id string, b []byte) []byte { return wire.AppendBytes(b, id) })
-	}
-	if len(m.tokenNames) > 0 {
-		b = m.tokenNames.Append(b)
 	}
 	return b
 }
@@ -150,7 +146,7 @@ func parseMeta(data []byte) (meta, error) {
 		m.handedOn, m.bystanders = frontier.Read(r), wire.ReadList(r, (*wire.Reader).Text)
 	}
 	if version > 7 && r.Len() > 0 {
-		m.tokenNames = secret.ReadNames(r)
+		r.Rest() // release 0.5.0 drew names for the tokens of a chosen secret
 	}
 	if err := r.Done(); err != nil {
 		return meta{}, fmt.Errorf("the node's saved state: %w", err)
@@ -207,22 +203,22 @@ func (n *Node) notePlace() {
 	n.mesh.SetMoves(n.meta.moves)
 }
 
-// MeshID names the mesh that a secret belongs to. A change of secret keeps it.
-func MeshID(meshSecret []byte) string { return secret.MeshOf(meshSecret).ID() }
+// MeshID marks the folders of a secret's mesh. A change of secret keeps it.
+func MeshID(meshSecret []byte) string { return secret.Folders(meshSecret) }
 
 // Found starts a new mesh in an empty folder. It is done once, on one node:
 // every other node is empty until it has caught up with a host. The mesh
 // clock starts with the first epoch, when there is a second wall clock to ask.
-func Found(fs disk.FS, id string, meshSecret []byte, drawn ...secret.Name) error {
-	return FoundAs(level.This, fs, id, meshSecret, drawn...)
+func Found(fs disk.FS, id string, meshSecret []byte) error {
+	return FoundAs(level.This, fs, id, meshSecret)
 }
 
 // FoundAs is Found as another release would do it.
-func FoundAs(release level.Release, fs disk.FS, id string, meshSecret []byte, drawn ...secret.Name) error {
+func FoundAs(release level.Release, fs disk.FS, id string, meshSecret []byte) error {
 	if id == "" {
 		return errors.New("a node needs an ID")
 	}
-	m := meta{Record: election.Record{Member: true, Joined: true}, level: level.Founded(release), tokenNames: drawn}
+	m := meta{Record: election.Record{Member: true, Joined: true}, level: level.Founded(release)}
 	return replica.Found(fs, MeshID(meshSecret), id, m.encode())
 }
 
@@ -243,7 +239,6 @@ func (n *Node) saveMeta(now time.Duration) {
 	changed = changed || n.levels.presses() || n.hasNewLender()
 	m.bystanders, changed = n.holder.Bystanders, changed || n.holder.InUse() && n.holder.AwaitsDisk() && !slices.Equal(n.holder.Bystanders, n.meta.bystanders)
 	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
-	m.tokenNames, changed = n.tokenNames.drawn, changed || len(n.tokenNames.drawn) != len(n.meta.tokenNames)
 	if !changed && now < n.metaCheckAt {
 		return
 	}

@@ -20,6 +20,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
+	"atoll/internal/data/secret"
 	"atoll/internal/data/status"
 	"atoll/internal/data/users"
 	"atoll/internal/data/wire"
@@ -121,7 +122,6 @@ type Node struct {
 	meeting    meeting
 	carryWord  carryWord
 	refusal    refusal // the last of a link
-	tokenNames tokenNames
 
 	duty      duty // nil unless host or standby of the followed epoch
 	view      *view.View
@@ -199,7 +199,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.replica.Store().Review(n.replica.Seen(), true)
 
 	n.boot = n.rand.Uint64()
-	n.links = link.New(link.Config{ID: cfg.ID, Boot: n.boot, Mesh: MeshID(cfg.Secret), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
+	n.links = link.New(link.Config{ID: cfg.ID, Boot: n.boot, Mesh: secret.MeshOf(cfg.Secret).ID(), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		Release: cfg.release(), Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}, Weight: func() uint64 { return n.mesh.Weight() },
 		Borrows: cache.Borrows, Admits: n.admitsLevel,
 		Probed: func(now time.Duration, from netip.AddrPort) { n.mesh.Probed(now, from) },
@@ -215,8 +215,6 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 		return nil, err
 	}
 	n.wireUsers()
-	n.tokenNames.drawn = n.meta.tokenNames
-	n.publishTokenNames()
 	n.broker = pubsub.Broker{Boot: n.boot, Links: n.links, Log: env.Log}
 	n.wireHealth()
 	n.notePlace()

@@ -8,7 +8,6 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/level"
-	"atoll/internal/data/secret"
 	"atoll/internal/storage/disk"
 	"atoll/internal/storage/replica"
 )
@@ -19,18 +18,13 @@ const recoveryMark = 0xa7011ec0
 
 // Recover takes an operator's word that a stopped node's folder is a whole copy, whatever it has lost.
 // Nothing in a mesh can tell that no better one will return. It returns the number of keys there.
-func Recover(fs disk.FS, id string, meshSecret []byte, nonce uint32, log *slog.Logger, drawn ...secret.Name) (keys int, err error) {
+func Recover(fs disk.FS, id string, meshSecret []byte, nonce uint32, log *slog.Logger) (keys int, err error) {
 	r, err := replica.Offline(replica.Config{FS: fs, Mesh: MeshID(meshSecret), Node: id, Log: log, KeepsOrphans: true, CheckMeta: opens(level.This)}, func(r *replica.Replica) error {
 		m, err := parseMeta(r.Meta())
 		if err != nil {
 			return err
 		}
-		if m.noteUpgrade(r); !m.Member && len(m.tokenNames) == 0 { // it has forgotten whether its mesh drew any
-			for _, name := range drawn {
-				name.Recovered = true
-				m.tokenNames = append(m.tokenNames, name)
-			}
-		}
+		m.noteUpgrade(r)
 		m.Member, m.Joined, m.debt, m.bequest.Records, m.returns = true, true, nil, nil, nil
 		r.SaveMeta(m.encode())
 		r.Mended()

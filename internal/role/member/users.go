@@ -102,7 +102,6 @@ func (n *Node) stepUsers(now time.Duration) {
 	s := &n.seeking
 	if !s.met && n.seesMember() {
 		s.met, s.since, s.over = true, now, false
-		n.publishTokenNames()
 	}
 	if !s.over {
 		s.since = cmp.Or(s.since, now)

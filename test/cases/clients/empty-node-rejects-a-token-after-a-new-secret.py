@@ -3,12 +3,9 @@
 
 Trigger: a mesh that was founded with a given secret has changed it. A node starts on an empty folder while its link is down.
 An app whose node stops tries that one next. It calls the token another mesh's, and the app's call fails as rejected.
-Cause: data/secret/names.go, InUse. With a made secret, a node that has not met its mesh takes the secret's name for the only one.
-It showed in every run.
 Usage: python3 FILE ATOLL_BINARY [--control]    (the control keeps the first secret). It needs Go.
 """
 
-import os
 from pathlib import Path
 
 from _goapp import App
@@ -20,7 +17,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     given, made = Path(world.dir, "given"), Path(world.dir, "made")
     for file in given, made:
         file.touch(0o600)
-    given.write_text(os.urandom(24).hex())
+    given.write_text(world.run("new-secret", "--new-mesh").stdout)
     a, b, c, new = (Node(world, name, ["--ram-gib", str(64 - i), "--beacons=false"]) for i, name in enumerate("abcd"))
     world.run("init", "--dir", a.dir, "--id", "a", "--secret-file", str(given))
     made.write_text(world.run("new-secret", "--dir", a.dir, "--secret-file", str(given)).stdout)

@@ -157,7 +157,7 @@ func (n *node) ready() bool {
 // A mesh is nodes of one site, in order of rank.
 type mesh []*node
 
-const secret = "the secret of a test mesh"
+const secret = "atoll-mesh-10ca35ccfc2c43da783477b3-ONLYFORTESTS7QW3KZ5XBJ2MVD6HPGU4ACYLRN3WT5EZK7QJXD2B"
 
 // newMesh founds a mesh with a node for each role.
 func newMesh(t *testing.T, roles ...string) mesh {

@@ -42,7 +42,7 @@ func TestTwoProcessesClaimOneFolder(t *testing.T) {
 
 func TestAnotherMeshsSecret(t *testing.T) {
 	amidTraffic(t, func(m mesh) {
-		stranger := newNode(t, "stranger", "the secret of another mesh", m[0].ip+meshPort)
+		stranger := newNode(t, "stranger", "atoll-mesh-0123456789abcdef01234567-ANOTHERMESH7QW3KZ5XBJ2MVD6HPGU4ACYLRN3WT5EZK7QJXD2BC", m[0].ip+meshPort)
 		stranger.ramGiB = 1024
 		must(t, stranger.command("init").Run())
 		expectShutOut(stranger.start(), m[0], "another mesh's secret")

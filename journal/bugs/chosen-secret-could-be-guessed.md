@@ -1,0 +1,13 @@
+# Tokens and packets let a chosen secret be guessed offline
+
+**Found by** the [earlier fix for tokens](token-tests-a-given-secret.md), which left meshes of 0.4.0 open, and every packet.
+
+**How it showed.** One hash tested a guess against such a mesh's token. In any mesh, a captured probe, beacon or carried file did the same. A right guess reads and writes everything.
+
+**Cause.** A person could choose the secret, and no estimate can tell a good choice from a published one.
+
+**Fix.** [A node runs only with a drawn secret](../decisions/only-drawn-secrets.md).
+
+**Tests.** `TestNoNodeRunsWithAChosenSecretAndItsFolderGoesOnWithTheNext`, whose four refusals fail without it, and `TestAChosenSecretsSuccessorKeepsItsFoldersAndOwesItNoName`. `TestANodeServesTheFolderOfRelease010` takes a real folder through the step.
+
+**Left.** Packets and tokens from before the upgrade still test guesses of the old secret, and so do those of a mesh that release 0.5.0 or earlier moved off it. That secret opens only the files that were carried under it.

@@ -19,4 +19,4 @@
 
 **Cost.** A new form of the floor's record, at feature level 2. One small write by each keeper when such a site returns. `BenchmarkApply` took 1,560 to 2,080 ns a write before, and 1,300 to 1,880 after, in four runs each on a shared machine.
 
-**Left.** The returning site's own nodes get the floor's time ahead of the other sites' keys. Until their merge ends, a key that is missing there can still come with a lower version. That is from reading.
+**On the site's own nodes.** They get the floor's times at the start of a parcel, ahead of the other sites' keys. A key that was missing there then came with a lower version. A store that lacks some of the floor's records now keeps its old time for the keys of which it has no state (`Floor.Lag`), and tells its caches so. A key whose free it has seen takes the new time at once, since that is what keeps it above its old value. `TestNoVersionFallsOnAForgottenNodeWhileItCatchesUp` failed before.

@@ -27,6 +27,9 @@ type Floor struct {
 	// Strict is set by a host at feature level 2. Only such a floor has strict blank bases, and Late.
 	Strict bool
 	Late   Late
+	// Lag is for a holder that has the times but not all the records, and so may yet get keys from before those times.
+	// A key of which it has not heard keeps a version that is earlier by so much. No logged floor has a lag.
+	Lag int64
 }
 
 // No version may fall when a marker goes, so a key with no sibling has one that is above every freed
@@ -58,12 +61,18 @@ func (f *Floor) Join(g *Floor) *Floor {
 	if f.Era < g.Era {
 		f, g = g, f
 	}
-	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times, max(f.Size, g.Size), f.Strict || g.Strict, f.Late.join(g.Late)}
-	for i := 0; i < rungs && f.Era == g.Era; i++ {
-		joined.Times[i] = max(f.Times[i], g.Times[i])
+	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times, max(f.Size, g.Size), f.Strict || g.Strict, f.Late.join(g.Late), f.Lag}
+	if f.Era == g.Era {
+		for i := range rungs {
+			joined.Times[i] = max(f.Times[i], g.Times[i])
+		}
+		joined.Lag = joined.Times[missingSince] - max(f.MissingSince(), g.MissingSince())
 	}
 	return joined
 }
+
+// MissingSince is the time in the version of a key of which the holder has no state.
+func (f *Floor) MissingSince() int64 { return f.Times[missingSince] - f.Lag }
 
 // Latest is the time of the last round, and FreesBefore that before which markers may be freed.
 func (f *Floor) Latest() int64      { return f.Times[stampsAbove] }
@@ -166,7 +175,7 @@ func (f *Floor) Frees(s State) bool {
 }
 
 // Replaces reports whether s says nothing that f does not.
-func (f *Floor) Replaces(s State) bool { return !s.Written() && f.holdsPast(s) }
+func (f *Floor) Replaces(s State) bool { return !s.Written() && f.Lag == 0 && f.holdsPast(s) }
 
 func (f *Floor) holdsPast(s State) bool {
 	return !f.Late.liftsAbove(s, f.FreesBefore()) && !slices.ContainsFunc(s.context, func(d frontier.Dot) bool { return !f.Records.HasRange(upTo(d)) })

@@ -34,6 +34,9 @@ func (f *Floor) missingAt(s State) int64 {
 	if f.Late.liftsAbove(s, f.Times[missingSince]) {
 		return f.Late.Until
 	}
+	if s.IsZero() {
+		return f.MissingSince()
+	}
 	return f.Times[missingSince]
 }
 

@@ -53,6 +53,7 @@ const (
 	OfFloor     Topic = 'f' // the mesh's Floor
 	OfSurvivors Topic = 's' // which writes in the floor are still siblings; only in a parcel
 	OfFreed     Topic = 'g' // when the keys that have been freed were deleted, at the latest
+	OfFreedKeys Topic = 'k' // the same, exactly, for the latest of them
 	OfTrace     Topic = 't' // what a node has shown beside a key's state; never in a record
 	OfCarrying  Topic = 'c' // no note, but word to a host; see CarriedOutOp
 	OfOverdue   Topic = 'o' // which IDs are past their window; only in a parcel or a checkpoint

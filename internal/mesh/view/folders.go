@@ -122,3 +122,10 @@ func (m *Mesh) MayReturn() []string {
 	exists := func(f folder) bool { return !f.accounted() }
 	return m.ids(func(n *node) bool { return n.forgotten() && slices.ContainsFunc(n.folders, exists) })
 }
+
+// MayStray reports whether a folder that nobody waits for may yet return with writes: it was replaced, or written off before it had handed over.
+func (m *Mesh) MayStray() bool {
+	return slices.ContainsFunc(m.nodes, func(n *node) bool {
+		return len(n.folders) > 1 || slices.ContainsFunc(n.folders, folder.accounted) && !m.Retired(n.id)
+	})
+}

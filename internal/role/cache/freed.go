@@ -32,7 +32,7 @@ func appendFloorChange(b []byte, before, after *record.Floor) []byte {
 		return b
 	}
 	times := record.Floor{Era: after.Era, Times: after.Times, Strict: after.Strict, Late: after.Late}
-	return appendChange(times.Append(b), cmp.Or(before, record.NoFloor).Records, after.Records)
+	return appendChange(wire.AppendInt(times.Append(b), after.Lag), cmp.Or(before, record.NoFloor).Records, after.Records)
 }
 
 func readFloorChange(r *wire.Reader, before *record.Floor) *record.Floor {
@@ -40,6 +40,7 @@ func readFloorChange(r *wire.Reader, before *record.Floor) *record.Floor {
 		return before
 	}
 	after := record.ReadFloor(r)
+	after.Lag = r.Int()
 	after.Records = readChange(r, cmp.Or(before, record.NoFloor).Records)
 	return after
 }

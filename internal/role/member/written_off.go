@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"time"
 
 	"atoll/internal/data/record"
@@ -14,7 +15,8 @@ type comeback struct {
 	heardAt   time.Duration
 	behind    bool
 
-	shareAt time.Duration // see shareFloor
+	shareAt   time.Duration // see shareFloor
+	strayedAt int64         // on the mesh clock; see limitFreedList
 }
 
 // missedFreeing reports whether that holds.
@@ -26,6 +28,23 @@ func (n *Node) missedFreeing(now time.Duration) bool {
 	// Word of the write-off comes with a new link, ahead of any word of what lies behind it.
 	c.behind = c.behind && (now-c.heardAt < steadyEpoch || n.barrier.Merging())
 	return c.behind
+}
+
+// The exact list of freed keys may take a sixteenth of the store's room, up to about 1.4 million keys.
+const freedListShare, freedListBytes = 16, 64 << 20
+
+// limitFreedList gives that list room from a write-off on. No round ends until every node has heard of that.
+// If the folder returns, only later rounds show that all its writes have come. So do they after a restart.
+func (n *Node) limitFreedList(now time.Duration) {
+	c, own := &n.comeback, n.replica.Store()
+	if c.strayedAt == 0 || n.mesh.MayStray() {
+		c.strayedAt = n.clock.Now(now)
+	}
+	var room int64
+	if own.Floor().MissingSince() <= c.strayedAt {
+		room = min(cmp.Or(n.room.gauge.NoteRoom()/freedListShare, freedListBytes), freedListBytes)
+	}
+	own.LimitFreedList(room)
 }
 
 // shareFloor has the host log the versions that this keeper has lifted for such a node's writes, so that all nodes show the same.

@@ -49,7 +49,10 @@ func (f *floors) enforce(held frontier.Frontier) {
 	old, next := f.get(), *f.noted
 	next.Records = next.Records.Intersect(held).Union(old.Records)
 	f.behind.Store(!slices.Equal(next.Records, f.noted.Records))
-	if next.Times != old.Times || next.Era != old.Era || next.Strict != old.Strict || !old.Late.Covers(next.Late) || !slices.Equal(next.Records, old.Records) {
+	if f.behind.Load() && next.Era == old.Era {
+		next.Lag = next.MissingSince() - old.MissingSince()
+	}
+	if next.Times != old.Times || next.Lag != old.Lag || next.Era != old.Era || next.Strict != old.Strict || !old.Late.Covers(next.Late) || !slices.Equal(next.Records, old.Records) {
 		f.inForce.Store(&next)
 	}
 }

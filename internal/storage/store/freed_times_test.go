@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"atoll/internal/data/frontier"
@@ -23,16 +24,23 @@ func (n *twin) freeMany(keys int, now int64) {
 }
 
 func TestFewOfAForgottenNodesNewKeysAreTakenForFreedOnes(t *testing.T) {
-	for _, c := range []struct{ freed, most int }{{1000, 2}, {10_000, 80}} {
+	for _, c := range []struct{ listed, freed, most int }{{0, 1000, 2}, {0, 10_000, 80}, {100_000, 100_000, 0}, {20_000, 30_000, 80}} {
 		host, forgotten := newTwin(1), newTwin(2)
+		host.freeing.LimitFreedList(int64(c.listed) * listedBytes)
 		for i := range 1000 {
 			forgotten.write(record.Op{Key: fmt.Append(nil, "own:", i), Value: []byte("v")}, 1000)
 		}
 		host.freeMany(c.freed, 2000)
 		host.fetch(t, forgotten)
 		shown, losers := host.freeing.Stats().Keys, host.freeing.OrphanCount()
-		if t.Logf("%d freed keys make losers of %d in 1000", c.freed, losers); losers > c.most || shown+losers != 1000 {
+		if t.Logf("%d freed keys, %d of them listed, make losers of %d in 1000", c.freed, c.listed, losers); losers > c.most || shown+losers != 1000 {
 			t.Errorf("%d keys have a value", shown)
+		}
+		forgotten.fetch(t, host)
+		for i := range c.freed {
+			if key := fmt.Append(nil, "session:", i); host.freeing.FreedAt(key) < 2001 || forgotten.freeing.FreedAt(key) < 2001 {
+				t.Fatalf("the delete of %s is forgotten", key)
+			}
 		}
 	}
 }
@@ -93,5 +101,38 @@ func TestAWriteThatComesAgainAfterItsKeyWasFreedLiftsNoVersion(t *testing.T) {
 		if n.freeing.Join([]record.Entry{{Key: []byte("k"), State: old}}); (n.freeing.UnloggedFloor() == nil) != again {
 			t.Errorf("the store has had it: %v, and adds %v to the floor", again, n.freeing.UnloggedFloor())
 		}
+	}
+}
+
+// The notes of a parcel come first, and any live batch then puts the floor in force.
+func TestNoVersionFallsOnAForgottenNodeWhileItCatchesUp(t *testing.T) {
+	host, forgotten := newTwin(1), newTwin(2)
+	keys := [][]byte{[]byte("made since"), []byte("session:0"), []byte("session:1")}
+	host.write(record.Op{Key: keys[1]}, 1000)
+	forgotten.fetch(t, host)
+	host.write(record.Op{Key: keys[0]}, 1500)
+	host.freeMany(10, 2000)
+	versions, s := make([]string, len(keys)), forgotten.freeing
+	look := func() {
+		for i, key := range keys {
+			if version := s.Inspect(key).Version; version < versions[i] {
+				t.Errorf("the version of %s fell from %q to %q", key, versions[i], version)
+			} else {
+				versions[i] = version
+			}
+		}
+	}
+	look()
+	s.Expect(host.held)
+	for _, export := range []func(frontier.Frontier, func([]byte) error) error{host.freeing.ExportNotes, host.freeing.Export, host.freeing.ExportSurvivors} {
+		if err := export(forgotten.held, s.Import); err != nil {
+			t.Fatal(err)
+		}
+		s.Holds(forgotten.held)
+		look()
+	}
+	s.Holds(host.held)
+	if look(); !slices.Equal(versions, host.freeing.Versions(keys)) {
+		t.Errorf("it ends with %q, and the host has %q", versions, host.freeing.Versions(keys))
 	}
 }

@@ -112,7 +112,9 @@ func (h *history) addNote(topic record.Topic, key []byte, note *record.Sibling, 
 	case record.OfSurvivors:
 		h.survivors.add(note)
 	case record.OfFreed:
-		h.floors.freed.add(note)
+		h.floors.freed.addSlots(note)
+	case record.OfFreedKeys:
+		h.floors.freed.addListed(note)
 	case record.OfDropped:
 		h.dropped.add(note)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // forgottenWhileFreeing cuts site a off and lets it write. The others then delete a key. With the
-// trigger they write the site off first, and so free that key. The script must hold if they only forget the site, or do neither.
+// trigger they write the site off first, and so free that key. The script must hold then, and if they only forget the site, or do neither.
 func forgottenWhileFreeing(t *testing.T, atA func(b bench), judge func(b bench) (broken bool, text string)) {
 	t.Parallel()
 	for _, name := range []string{"trigger", "forgotten", "control"} {
@@ -27,9 +27,7 @@ func forgottenWhileFreeing(t *testing.T, atA func(b bench), judge func(b bench) 
 				b.del("b-1", "set")
 				b.del("b-1", "counted")
 				b.Run(20 * time.Second)
-				if broken, text := judge(b); trigger {
-					b.expectFailure(broken, "%s", text)
-				} else if broken {
+				if broken, text := judge(b); broken {
 					b.t.Error(text)
 				}
 			})
@@ -37,8 +35,7 @@ func forgottenWhileFreeing(t *testing.T, atA func(b bench), judge func(b bench) 
 	}
 }
 
-// Freed keys share the places that have the times of their deletes.
-func TestOpenAWrittenOffSitesNewKeyLosesToTheDeletesOfOthers(t *testing.T) {
+func TestAWrittenOffSitesNewKeysDoNotLoseToTheDeletesOfOtherKeys(t *testing.T) {
 	keys := func(kind record.Kind, prefix string) (ops []record.Op) {
 		for i := range 500 {
 			ops = append(ops, record.Op{Kind: kind, Key: fmt.Append(nil, prefix, i)})
@@ -51,6 +48,10 @@ func TestOpenAWrittenOffSitesNewKeyLosesToTheDeletesOfOthers(t *testing.T) {
 			b.save("b-1", keys(record.Del, fmt.Sprint(n, "brief"))...)
 		}
 		b.Run(20 * time.Second)
+		for _, id := range siteB { // so the list of freed keys comes from their disks
+			b.restartNow(id)
+			b.Run(3 * time.Second)
+		}
 		b.Do("{do: heal}")
 		b.Run(15 * time.Second)
 		missing := 0

@@ -20,6 +20,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
+	"atoll/internal/data/secret"
 	"atoll/internal/data/status"
 	"atoll/internal/data/users"
 	"atoll/internal/data/wire"
@@ -121,7 +122,6 @@ type Node struct {
 	meeting    meeting
 	contacts   contacts
 	refusal    refusal // the last of a link
-	tokenNames tokenNames
 
 	duty      duty // nil unless host or standby of the followed epoch
 	view      *view.View
@@ -138,6 +138,7 @@ type Node struct {
 	heldSynced []byte      // see wake.go
 
 	followedAt time.Duration
+	hostlessAt time.Duration // the last Step at which it had no open epoch
 	comeback   comeback
 	steppedAt  time.Duration
 	sleep      time.Duration // the longest that it may have planned then
@@ -198,7 +199,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.replica.Store().Review(n.replica.Seen(), true)
 
 	n.boot = n.rand.Uint64()
-	n.links = link.New(link.Config{ID: cfg.ID, Boot: n.boot, Mesh: MeshID(cfg.Secret), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
+	n.links = link.New(link.Config{ID: cfg.ID, Boot: n.boot, Mesh: secret.MeshOf(cfg.Secret).ID(), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		Release: cfg.release(), Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}, Weight: func() uint64 { return n.mesh.Weight() },
 		Borrows: cache.Borrows, Admits: n.admitsLevel,
 		Probed: func(now time.Duration, from netip.AddrPort) { n.mesh.Probed(now, from) },
@@ -215,8 +216,6 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	}
 	n.resumeContacts()
 	n.wireUsers()
-	n.tokenNames.drawn = n.meta.tokenNames
-	n.publishTokenNames()
 	n.broker = pubsub.Broker{Boot: n.boot, Links: n.links, Log: env.Log}
 	n.wireHealth()
 	n.notePlace()
@@ -250,7 +249,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.scout.Learned = n.learned
 	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
-		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock, Way: n.way,
+		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock, Way: n.way, Trails: n.trails,
 		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, NoteShown: n.addShownRows})
 	n.front.Lent, n.front.LeadsSaved, n.front.Bequeathed, n.lenders.startedAt = n.lent, n.leadsSaved, n.bequeathed, now
 	n.desk = cache.NewDesk(n.front)

@@ -49,7 +49,10 @@ func (f *floors) enforce(held frontier.Frontier) {
 	old, next := f.get(), *f.noted
 	next.Records = next.Records.Intersect(held).Union(old.Records)
 	f.behind.Store(!slices.Equal(next.Records, f.noted.Records))
-	if next.Times != old.Times || next.Era != old.Era || next.Strict != old.Strict || !old.Late.Covers(next.Late) || !slices.Equal(next.Records, old.Records) {
+	if f.behind.Load() && next.Era == old.Era {
+		next.Lag = next.MissingSince() - old.MissingSince()
+	}
+	if next.Times != old.Times || next.Lag != old.Lag || next.Era != old.Era || next.Strict != old.Strict || !old.Late.Covers(next.Late) || !slices.Equal(next.Records, old.Records) {
 		f.inForce.Store(&next)
 	}
 }
@@ -60,7 +63,7 @@ func (f *floors) outlived(key []byte, s, held record.State) (rest record.State, 
 	if len(floor.Records) == 0 || held.Written() {
 		return s, nil
 	}
-	return floor.Outlived(s, held, func() record.Gone { return f.freed.gone(key) })
+	return floor.Outlived(s, held, func() int64 { return f.freed.of(key) })
 }
 
 // lift keeps a key's version from falling as s is joined to held. It cannot wait for a host's record.

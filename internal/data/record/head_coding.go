@@ -13,7 +13,7 @@ import (
 //	word    = event, flags, the step's count and log; if a flag says so: deadline, setting, due
 //	tops    = top, its signer, pins, a bit for each type that has a top, and those
 //	life    = kind, flags, births, records, latest, wrote; by the flags: timers, passed, pinned, notice, adopts
-//	removal = kind, form, dot, signer, lives, held, lacked, under
+//	removal = kind, form, dot, signer, lives, held, lacked, under, again
 //
 // Stamps and times are distances from the sibling's stamp. Roles and flags have room for packed members.
 
@@ -243,13 +243,14 @@ func (c headCoder) readLife(r *wire.Reader) (l headLife) {
 }
 
 func (c headCoder) appendRemoval(b []byte, d *removal) []byte {
-	b = c.appendSigner(c.appendAnyDot(append(b, byte(d.kind), byte(d.form)), d.dot), d.by, c.stamp)
-	return c.appendRank(c.appendRecords(c.appendRecords(c.appendRecords(b, d.lives), d.held), d.lacked), d.under)
+	b = c.appendSigner(c.appendAnyDot(append(b, byte(d.kind), byte(d.form)<<1|byte(flag(d.forSet, 1))), d.dot), d.by, c.stamp)
+	return wire.AppendInt(c.appendRank(c.appendRecords(c.appendRecords(c.appendRecords(b, d.lives), d.held), d.lacked), d.under), d.again)
 }
 
 func (c headCoder) readRemoval(r *wire.Reader) removal {
-	d := removal{kind: Type(r.Byte()), form: removalForm(r.Byte()), dot: c.readAnyDot(r), by: c.readSigner(r, c.stamp),
-		lives: c.readRecords(r), held: c.readRecords(r), lacked: c.readRecords(r), under: c.readRank(r)}
+	kind, form := Type(r.Byte()), r.Byte()
+	d := removal{kind: kind, form: removalForm(form >> 1), forSet: form&1 != 0, dot: c.readAnyDot(r), by: c.readSigner(r, c.stamp),
+		lives: c.readRecords(r), held: c.readRecords(r), lacked: c.readRecords(r), under: c.readRank(r), again: r.Int()}
 	if d.kind >= Types || d.form >= removalForms {
 		r.Fail()
 	}

@@ -40,6 +40,8 @@ type removal struct {
 	lacked frontier.Frontier // what else its head had seen
 	under  rank              // the cells up to this had been beaten before
 	form   removalForm
+	forSet bool
+	again  int64 // the stamp of the last removal that has followed this one of a hash, or 0
 }
 
 type removalForm uint8
@@ -147,11 +149,16 @@ func (f *facts) join(other *facts) {
 	}
 	slices.SortFunc(f.lives, func(a, b headLife) int { return a.births[0].compare(b.births[0]) })
 	for _, r := range other.removals {
-		if i := slices.IndexFunc(f.removals, func(own removal) bool { return own.dot == r.dot }); i < 0 {
+		i := slices.IndexFunc(f.removals, func(own removal) bool { return own.dot == r.dot })
+		if i < 0 {
 			f.removals = append(f.removals, r)
-		} else if r.lives.Covers(f.removals[i].lives) { // it has taken in earlier ones; see forget
-			f.removals[i] = r
+			continue
 		}
+		own := &f.removals[i]
+		if r.again = max(r.again, own.again); r.lives.Covers(own.lives) { // it has taken in earlier ones; see forget
+			*own = r
+		}
+		own.again = r.again
 	}
 	slices.SortFunc(f.removals, func(a, b removal) int { return cmp.Or(cmp.Compare(a.by.stamp, b.by.stamp), CompareDots(a.dot, b.dot)) })
 }
@@ -209,7 +216,7 @@ func (h *Head) isDeleted(l *headLife, birth frontier.Dot, pinned int64) bool {
 		if !r.lives.Has(birth) {
 			continue
 		}
-		if known = true; r.form != vouches && (r.by.stamp >= pinned || !h.pins.cover(r.by)) {
+		if known = true; r.form != vouches && (max(r.by.stamp, r.again) >= pinned || !h.pins.cover(r.by)) {
 			return true
 		}
 	}

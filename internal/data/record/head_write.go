@@ -278,7 +278,7 @@ func (h *Head) Removed(s State, op *Op, unheld Unheld, w Write) (next State, hid
 	n.w = n.w.above(n.top)
 	l := n.fuseShown(w.Dot.Seq)
 	r := removal{dot: w.Dot, by: op.signer(n.w), kind: l.kind, held: h.past.Add(upTo(w.Dot)).Minus(unheld.Records),
-		lacked: h.past.Intersect(unheld.Records), under: h.rivalTop(l.kind)}
+		lacked: h.past.Intersect(unheld.Records), under: h.rivalTop(l.kind), forSet: !op.Deletes()}
 	for _, b := range l.births {
 		if l.kind != TypeHash || !h.isDeleted(l, b.dot, l.pinned) {
 			r.lives = r.lives.Add(only(b.dot))
@@ -286,6 +286,11 @@ func (h *Head) Removed(s State, op *Op, unheld Unheld, w Write) (next State, hid
 	}
 	if unheld.Mixed {
 		r.form = beatsLacked
+	}
+	for i := range n.removals { // an edit that a pin keeps from an earlier one belongs to the hash that has followed
+		if earlier := &n.removals[i]; earlier.kind == TypeHash && earlier.form != vouches {
+			earlier.again = n.w.Stamp
+		}
 	}
 	l.shows, n.Sure = false, n.Sure && len(r.lacked) == 0
 	n.removals, n.tokens = append(n.removals, r), slices.DeleteFunc(n.tokens, r.lives.Has)

@@ -55,7 +55,6 @@ const (
 	OfFreed     Topic = 'g' // when the keys that have been freed were deleted, at the latest
 	OfFreedKeys Topic = 'k' // the same, exactly, for the latest of them
 	OfTrace     Topic = 't' // what a node has shown beside a key's state; never in a record
-	OfCarrying  Topic = 'c' // no note, but word to a host; see CarriedOutOp
 	OfAbsences  Topic = 'a' // the mesh's Absences
 	OfOverdue   Topic = 'o' // which IDs are past their window; only in a parcel or a checkpoint
 	OfDropped   Topic = 'd' // which notes and receipts a store no longer has

@@ -121,7 +121,6 @@ type Op struct {
 	Timing     Timing             // for Set and Expire
 	setting    uint16             // see On
 	now        int64              // likewise
-	KeepsRows  bool               // the members that it replaces go to their histories. It does not travel
 	Freed      bool               // for IfVersion: a write since that version may have been freed. It does not travel
 	Key, Value []byte             // Value is for Set
 	Match      []byte             // for IfEqual and IfVersion

@@ -57,7 +57,7 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 
 // restore writes c's value. Unless seen, it also hides a different value that it replaces.
 func (s State) restore(c Conflict, by Op, seen bool, why cause, w Write) (next State, hidden []Sibling) {
-	op := Op{Kind: Set, Value: c.Value, Several: by.Several, Absent: by.Absent, Merging: by.Merging, Author: by.Author, KeepsRows: !seen}
+	op := Op{Kind: Set, Value: c.Value, Several: by.Several, Absent: by.Absent, Merging: by.Merging, Author: by.Author}
 	if c.Deleted {
 		op.Kind = Del
 	}

@@ -72,7 +72,7 @@ func (h *Head) terms(l *headLife, birth rank) (d Digest) {
 	}
 	for i := range h.removals {
 		if r := &h.removals[i]; r.form != vouches && r.lives.Has(birth.dot) {
-			d = d.With(uint64(r.dot.Origin)).With(r.dot.Seq).With(flag(h.pins.cover(r.by), 1))
+			d = d.With(uint64(r.dot.Origin)).With(r.dot.Seq).With(flag(h.pins.cover(r.by), 1)).With(uint64(r.again))
 		}
 	}
 	return d

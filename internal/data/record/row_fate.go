@@ -115,7 +115,7 @@ func (h *Head) recounted(rivals State) State {
 	for i := range rivals.siblings {
 		a := &rivals.siblings[i]
 		for j := range h.removals {
-			if r := &h.removals[j]; r.form != vouches && r.lives.Has(a.in.birth) && h.pins.cover(r.by) && a.floorFor(0) > r.by.stamp && a.restsWithin(r.held) {
+			if r := &h.removals[j]; r.form != vouches && !r.forSet && r.lives.Has(a.in.birth) && h.pins.cover(r.by) && a.floorFor(0) > r.by.stamp && a.restsWithin(r.held) {
 				*a = a.countedSince(r.by.stamp)
 			}
 		}
@@ -238,15 +238,18 @@ func (h *Head) mayHaveLost(l *headLife) bool {
 	})
 }
 
-// Unaged is State.Without for a row. Only a rival has lost to the others, so only that ages by them.
+// Unaged is State.Without for a row. A cell has lost only to those with the same fate, so it ages only by those.
 func (h *Head) Unaged(t Type, row State, horizon Horizon) State {
 	if !row.Forked() {
 		return row
 	}
-	for _, f := range []fate{rival, removed} {
-		some := h.having(row, f)
-		kept := some.Without(horizon)
-		row = row.WithoutSiblings(func(d frontier.Dot) bool { return some.HasSibling(d) && !kept.HasSibling(d) })
+	row.siblings = slices.Clone(row.siblings)
+	for _, f := range []fate{rival, removed, dormant} {
+		for _, a := range h.having(row, f).Without(horizon).siblings {
+			if a.base.aged {
+				row.siblings[slices.IndexFunc(row.siblings, a.Is)] = a
+			}
+		}
 	}
 	return row
 }

@@ -39,6 +39,7 @@ func (h *Head) tidied(t Type, row State, w Write) (kept, hidden []Sibling) {
 	for i := range row.siblings {
 		if f := h.fateOf(&row.siblings[i]); !f.isDone() && f != spent {
 			kept = append(kept, row.siblings[i])
+			kept[len(kept)-1].base.aged = false
 		}
 	}
 	return kept, h.lostAt(t, row, w)

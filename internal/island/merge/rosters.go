@@ -23,7 +23,7 @@ func rosterKey(key []byte, most int) []byte {
 // subjectOf gives the key whose changes the answer for a key depends on.
 func subjectOf(key []byte) (_ []byte, isRoster bool) {
 	if record.IsRow(key) {
-		if t, owner, _ := record.SplitRowKey(key); t == record.TypeString && !record.IsShelf(key) {
+		if t, owner, _ := record.SplitRowKey(key); t == record.TypeString {
 			return owner, true
 		}
 	}

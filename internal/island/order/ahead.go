@@ -16,10 +16,8 @@ const MaxOldBytes = 16 << 20
 type ahead struct {
 	ticket, seq uint64 // of the request
 	phase       aheadPhase
-	needed      bool              // its first run has left out a shelf
 	written     frontier.Frontier // by the request, in this run of it
 
-	shelves []step         // yet to be filled. They count towards no limit, since an app takes an expired key for a missing one
 	entries []record.Entry // yet to be logged
 	bytes   int
 	first   uint64 // the seq of the first that was
@@ -76,11 +74,6 @@ func (s *sequencer) logAhead(ticket, seq uint64) bool {
 	if a.phase != notAhead && !a.isFor(ticket, seq) {
 		*a = ahead{}
 	}
-	if len(a.shelves) > 0 {
-		s.fillShelf(&a.shelves[0])
-		a.shelves[0], a.shelves = step{}, a.shelves[1:]
-		return true
-	}
 	if len(a.entries) == 0 {
 		return false
 	}
@@ -134,7 +127,7 @@ func (s *sequencer) runWhole(steps []step, seq uint64) ending {
 }
 
 // stops reports whether the run must be taken back, however small its own entries are.
-func (a *ahead) stops() bool { return a.needed || a.bytes > MaxOldBytes }
+func (a *ahead) stops() bool { return a.bytes > MaxOldBytes }
 
 // hopeless reports whether the request being run would be too large even without its old data.
 func (s *sequencer) hopeless() bool { return s.told > MaxToldBytes || s.moved > maxEncodedBytes }
@@ -142,7 +135,7 @@ func (s *sequencer) hopeless() bool { return s.told > MaxToldBytes || s.moved > 
 // moveRow writes a row that a command has picked itself, and counts the bytes that are no old data.
 func (s *sequencer) moveRow(st *step) {
 	size, losers := s.builder.Size(), len(s.drafts.queue)
-	if st.picked = true; s.runOnRow(st).Status == record.Applied && len(s.drafts.queue) == losers {
+	if s.runOnRow(st).Status == record.Applied && len(s.drafts.queue) == losers {
 		s.moved += s.builder.Size() - size
 	}
 }

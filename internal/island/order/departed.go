@@ -54,7 +54,7 @@ func (s *sequencer) spareMembers(st *step) {
 		key := record.AppendRowKey(nil, head.Type, st.op.Key, name)
 		_, isEntry := stream.RunOf(head.Type, []byte(name))
 		if row := head.Shown(head.Type, s.state(&step{op: record.Op{Key: key}})); s.spares(st, row) && (isEntry || head.Type != record.TypeStream) {
-			s.add(key, record.State{}, head.WithoutStrays().Lost(head.Type, row.Clone()))
+			s.add(key, record.State{}, head.Displaced(head.Type, row))
 		}
 	}
 	s.payFor(looked, workSteps, 0)

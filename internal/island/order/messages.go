@@ -30,7 +30,6 @@ type step struct {
 	want      *stock.Want // of a take
 	completed *Coming     // set once it carries all that it needs of those
 	unnamed   bool        // it is on a row that its request has not named, and so has brought no state for
-	picked    bool        // its command has chosen its row, and needs no result
 }
 
 const (

@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"slices"
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
@@ -22,8 +23,8 @@ const (
 // A draftIndex is a copy of a store's index, with the pending rows in it. It serves until the batch ends.
 type draftIndex struct {
 	*collection.Index
-	live frontier.Frontier // of the head that it goes by
-	next uint64            // the first pending position that it has yet to look at
+	head record.Head // that it goes by
+	next uint64      // the first pending position that it has yet to look at
 
 	stored    record.Head // as the store had it
 	partial   bool        // a merge has yet to bring some of the members, or to hide some
@@ -35,25 +36,36 @@ func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 	d := s.indexes[string(key)]
 	if d == nil {
 		index, stored, settled := s.store.Members(key)
-		if d = (&draftIndex{index, stored.Live, s.pending.first, stored, !settled, nil}); s.indexes == nil {
+		if d = (&draftIndex{index, stored, s.pending.first, stored, !settled, nil}); s.indexes == nil {
 			s.indexes = map[string]*draftIndex{}
 		}
 		s.indexes[string(key)] = d
 	}
-	if len(head.Live.Intersect(d.live)) == 0 {
-		d.Index, d.live, d.partial = new(collection.Index), nil, false
-	}
-	d.partial = d.partial || head.LeastStamp(head.Type) != d.stored.LeastStamp(head.Type) && len(head.Live.Intersect(d.stored.Live)) > 0
-	d.partial = d.partial || !head.Live.Covers(d.live) || !s.from(1).Covers(head.Live.Minus(d.live))
 	prefix := record.AppendRowKey(nil, head.Type, key, "")
+	switch change := head.Since(&d.head, d.Lives()); {
+	case change == record.AllGone, len(head.Live.Intersect(d.head.Past())) == 0:
+		d.Index, d.partial = new(collection.Index), false
+	case change == record.Shrunk && d.Len() <= MaxMovedMembers:
+		for name := range d.Clone().From("") {
+			s.follow(d, head, append(slices.Clip(prefix), name...), len(prefix))
+		}
+	case change >= record.Shrunk:
+		d.partial = true
+	}
+	d.partial = d.partial || !s.from(1).Covers(head.Live.Minus(d.head.Past()))
 	for row := range s.pending.rowsOf(key, d.next) {
 		if bytes.HasPrefix(row, prefix) {
-			value, exists := s.shownValue(head, row)
-			d.Follow(head.Type, row[len(prefix):], value, exists)
+			s.follow(d, head, row, len(prefix))
 		}
 	}
-	d.live, d.next = head.Live, s.pending.next
+	d.head, d.next = *head, s.pending.next
 	return d
+}
+
+func (s *sequencer) follow(d *draftIndex, head *record.Head, row []byte, nameAt int) {
+	var births [2]frontier.Dot
+	v := head.Judge(head.Type, s.Latest(row), births[:0])
+	d.Follow(head.Type, row[nameAt:], v.Value, v.Shows, v.Lives...)
 }
 
 // shownValue is valid until the next call of state.

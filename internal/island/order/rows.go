@@ -16,13 +16,23 @@ type opened struct {
 	state record.State // of the head, which has yet to be logged
 	head  record.Head
 	stamp int64
+	edit  record.Edit
 
 	byCommand      bool // of a stream, which chooses how its rows merge
 	changed, added bool
-	mayBeNew       bool
-	archived       bool         // or otherwise tidied rows, which needs a new version
 	event          record.Event // of the last row that has changed
+
+	row openRow
 }
+
+// An openRow is the row that an op is running on. That op sees only the row's rivals; see record/row_write.go.
+type openRow struct {
+	key          []byte
+	hides        bool // and only then are there these two
+	whole, shown record.State
+}
+
+func (r *openRow) is(key []byte) bool { return r.key != nil && bytes.Equal(r.key, key) }
 
 // runStep is run for an op that may be on a row.
 func (s *sequencer) runStep(st *step) record.Result {
@@ -38,49 +48,39 @@ func (s *sequencer) runStep(st *step) record.Result {
 // openRows runs an Open.
 func (s *sequencer) openRows(st *step) record.Result {
 	o := s.lookAt(st)
-	_, exists := o.state.Value(nil)
 	if !o.fits() {
 		s.unmet = st.op.Delta - 1
 		return record.Result{Status: record.OtherType}
 	}
-	o.stamp = s.turns.admit(&st.op, o.state)
-	if o.mayBeNew = s.mayBeNew(o); !exists && !s.turns.late && s.store.MemberCount(st.op.Key, &o.head) > 0 {
-		s.endStrays(st, o)
+	if o.stamp = max(o.stamp, s.turns.admit(&st.op, o.state)); !o.head.Exists {
+		o.edit.Born = o.stamp
 	}
-	return record.Result{Existed: exists}
-}
-
-// endStrays keeps a new collection from starting with old members. They are conflicts, unless a merge has yet to bring their removals.
-func (s *sequencer) endStrays(st *step, o *opened) {
-	index, isWhole := s.draftOf(st.op.Key, &o.head), s.wholeness(st.op.Key, &o.head) == whole
-	if index.Len() == 0 || !isWhole && int(index.Bytes())+index.Len()*len(st.op.Key) > maxMovedBytes && !s.needWhole(st.op.Key, o.state) {
-		return
-	}
-	none := o.head.WithoutStrays()
-	for name := range index.From("") {
-		row := record.AppendRowKey(nil, none.Type, st.op.Key, name)
-		state := s.state(&step{op: record.Op{Key: row}})
-		next, hidden := none.Tidy(none.Type, state, s.write(st.writer))
-		if !isWhole {
-			hidden = o.head.Shown(none.Type, state.Without(s.store.Horizon())).Losing()
-		}
-		s.add(row, next, hidden)
-	}
-	o.archived = isWhole
+	return record.Result{Existed: o.head.Exists}
 }
 
 func (o *opened) fits() bool {
-	_, exists := o.state.Value(nil)
-	return !exists || o.head.Type == o.kind
+	if o.head.Exists {
+		return o.head.Type == o.kind
+	}
+	_, isString := o.state.Value(nil)
+	return !isString
 }
 
 // lookAt opens a key of any type.
 func (s *sequencer) lookAt(st *step) *opened {
 	s.closeRows()
-	state := s.living(st).Clone()
-	s.opened = opened{step: *st, is: true, kind: st.op.Opens(), state: state, head: state.Head(), stamp: s.turns.under.LeastStamp(state)}
-	s.opened.head.Leaves = true
-	return &s.opened
+	state, t := s.living(st).Clone(), st.op.Opens()
+	o, head := &s.opened, s.livingHead
+	if !state.HasHead() {
+		head = state.Head()
+	}
+	*o = opened{step: *st, is: true, kind: t, state: state, head: head, edit: record.Edit{Type: t, First: s.builder.Next()}}
+	if !head.Exists {
+		o.stamp = max(s.turns.stamp, state.Stamp(), s.turns.under.LeastStamp(state), head.LeastStamp(t, o.edit.First))
+		o.edit.Born = o.stamp
+	}
+	s.claim(&o.step)
+	return o
 }
 
 // closeBefore ends the work on a collection unless the next of some steps may belong to it.
@@ -96,64 +96,34 @@ func (s *sequencer) closeRows() {
 	if !o.is {
 		return
 	}
-	op := &o.step.op
-	if o.is = false; !o.changed && o.archived {
-		s.stepHead(o)
-		return
-	} else if !o.changed {
+	op, e := &o.step.op, &o.edit
+	if o.is = false; !o.changed {
 		s.add(op.Key, o.state, nil)
 		return
 	}
-	if o.head.Exists && o.state.Worn() {
+	if e.Adds && o.state.Worn() {
 		s.tooLarge()
 	}
-	if o.added && o.mayBeNew {
-		o.state = s.logEmptied(&o.step, o.state)
-	}
-	empty := !o.added && s.emptied(o)
-	vacated := !o.added && !empty && s.vacates(o)
-	if s.isChore() && !empty && s.tendHead(o) {
-		return
-	}
-	s.doubt(op)
-	op.Absent, op.RestsOn, op.OnlyRemoves = s.absent(op, o.state), s.restsOn(op), !o.added
+	e.Event, e.Now, e.Chore = o.event, s.clock.Now, s.isChore()
+	e.Left, e.Sure = s.memberLeft(o)
+	s.claim(&o.step)
+	op.Absent, op.RestsOn = s.absent(op, o.state), s.restsOn(op)
 	*op = op.Timed(s.clock)
-	next, hidden := o.state.WithRows(op, o.event.In(o.kind), empty || vacated, record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
-	if vacated || empty && s.mayRefill(op.Key, &o.head) {
-		next.Vacate()
-	}
-	if hidden = s.unaged(o.state, hidden); o.head.Vacated && o.head.Type != o.kind && s.unseen(op.Key, o.state) != nil {
-		hidden = append(hidden, o.state.Unvacated().Displaced(next)...) // so those rows are conflicts
-	}
-	s.add(op.Key, next, hidden)
+	next, hidden := o.head.Edited(o.state, op, e, record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
+	s.add(op.Key, next, s.unaged(o.state, hidden))
 }
 
-// stepHead gives the open key another version, and changes nothing else.
-func (s *sequencer) stepHead(o *opened) {
-	if o.head.Leaves {
-		next, hidden := o.state.Stepped(s.builder.Next())
-		s.add(o.step.op.Key, next, hidden)
-	} else {
-		next, hidden := o.state.Rewritten(s.builder.Next())
-		s.add(o.step.op.Key, next, s.unaged(o.state, hidden))
+// memberLeft reports whether the open collection has a member after its edit, and whether the host is sure which lives have one.
+func (s *sequencer) memberLeft(o *opened) (left, sure bool) {
+	key, head := o.step.op.Key, &o.head
+	switch {
+	case o.added:
+		return true, head.Sure || head.Exists && head.Candidates() == 1
+	case !head.Exists:
+		return false, head.Sure
 	}
-}
-
-// tendHead logs a head that is no app's write, if it can.
-func (s *sequencer) tendHead(o *opened) bool {
-	if !o.head.Leaves {
-		return false
-	}
-	next, ok := o.state.Tended(s.builder.Next())
-	if ok {
-		s.add(o.step.op.Key, next, nil)
-	}
-	return ok
-}
-
-// emptied reports whether the open collection is sure to have no member. If a split keeps the host from telling, a Tidy finds out later.
-func (s *sequencer) emptied(o *opened) bool {
-	return !o.head.Exists || s.isVacant(o.step.op.Key, o.state, &o.head)
+	occupancy := s.occupancyFound(key, o.state, head)
+	return occupancy != vacant, occupancy != undecided && (head.Sure || head.Candidates() == 1) && s.holdsAll(key, head)
 }
 
 func (s *sequencer) runOnRow(st *step) record.Result {
@@ -161,70 +131,73 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 	o := &s.opened
 	if st.op.Kind == record.Free {
 		return s.free(st)
-	} else if st.op.Kind == record.Tidy && record.IsShelf(st.op.Key) {
-		return s.unshelve(st)
 	}
 	if !o.is || o.kind != t || !bytes.Equal(o.step.op.Key, key) {
 		s.lookAt(&step{op: record.OpenOp(t, key, 1), writer: st.writer})
 	}
 	switch {
-	case st.op.Kind == record.Adopt:
-		if o.state.IsZero() { // a listing of conflicts needs a key to list
-			o.state = o.state.Freed(s.builder.Next())
-			s.add(key, o.state, nil)
-		}
-		return s.adopt(st)
+	case st.op.Kind == record.Tidy:
+		return s.tidyRow(st, o)
+	case st.op.Kind == record.Adopt && o.state.IsZero(): // a listing of conflicts needs a key to list
+		o.state = o.state.Freed(s.builder.Next())
+		s.add(key, o.state, nil)
+		o.edit.First = s.builder.Next()
 	case st.op.Kind == record.Restore && !o.fits():
 		return record.Result{Status: record.OtherType}
-	case s.isChore() && st.op.Kind == record.Tidy && !s.mayTidy(st, key, &o.head):
-		return record.Result{Status: record.Skipped}
 	case st.unnamed:
 		s.completeRow(st, &o.head)
 	}
-	if row := o.head.Unaged(o.kind, s.state(st), s.store.Horizon()); o.head.Hides(o.kind, row) || st.op.Kind != record.Tidy && o.head.Wakes(o.kind, row) {
-		return s.runOnHidden(st, o, row)
+	if st.op.Rescued() != nil {
+		return s.adopt(st)
 	}
-	if st.op.Kind == record.Tidy {
-		return record.Result{}
-	}
-	result, _ := s.runOnShown(st, o)
-	return result
+	return s.runOnRivals(st, o)
 }
 
-// runOnShown runs an op on a row that has no hidden write.
-func (s *sequencer) runOnShown(st *step, o *opened) (_ record.Result, wrote bool) {
+func (s *sequencer) runOnRivals(st *step, o *opened) record.Result {
 	if o.kind == record.TypeStream && !o.byCommand {
 		s.loadRow(&st.op)
 	}
-	dot, several, stamp := s.builder.Next(), st.op.Several, s.turns.stamp
+	row, dot, several, stamp := s.state(st), s.builder.Next(), st.op.Several, s.turns.stamp
+	if o.row = (openRow{key: st.op.Key}); o.head.Hides(o.kind, row) {
+		row = row.Clone()
+		o.row = openRow{st.op.Key, true, row, o.head.Shown(o.kind, row)}
+	}
 	st.op.Several = false // the head has the ties
-	s.turns.stamp = max(stamp, o.head.LeastStamp(o.kind))
+	s.turns.stamp = max(stamp, row.Stamp(), o.edit.Born, o.head.LeastStamp(o.kind, dot))
 	result := s.run(st)
-	if st.op.Several, s.turns.stamp = several, stamp; s.pending.get(st.op.Key).HasSibling(dot) {
-		o.step.op.Several = o.step.op.Several || several
-		o.note(s.pending.get(st.op.Key))
-		return result, true
+	st.op.Several, s.turns.stamp, o.row = several, stamp, openRow{}
+	if written := s.pending.get(st.op.Key); written.WrittenAt(dot) && st.op.Kind.ChangesValue() {
+		o.step.op.Several = o.step.op.Several || several || o.changed
+		o.changed, o.event, o.stamp = true, o.head.Shown(o.kind, written).Event(), max(o.stamp, written.Stamp())
+		o.added = o.added || !o.event.Removes()
 	}
-	return result, false
+	return result
 }
 
-// note takes in a write of a row.
-func (o *opened) note(row record.State) {
-	o.step.op.Several = o.step.op.Several || o.changed
-	o.changed, o.event, o.stamp = true, row.Event(), max(o.stamp, row.Stamp())
-	o.added = o.added || !o.event.Removes()
+// wholeRow is the entry for the open row, if an op has left its rivals in some state.
+func (s *sequencer) wholeRow(state record.State, hidden []record.Sibling) (record.State, []record.Sibling) {
+	o, dot := &s.opened, s.builder.Next()
+	switch row := &o.row; {
+	case state.WrittenAt(dot):
+		next, lost := o.head.Rejoined(o.head.Unaged(o.kind, row.whole, s.store.Horizon()), state, &o.edit, &o.step.op, dot)
+		return next, append(hidden, lost...)
+	case row.hides && state.Written():
+		return row.whole, hidden
+	case row.hides: // nothing in it bears on the answer
+		return record.State{}, hidden
+	}
+	return state, hidden
 }
 
-// tidyHead marks a head as empty if a merge has left it with no member.
-func (s *sequencer) tidyHead(st *step) record.Result {
-	if s.state(st).Type() == record.TypeStream && s.tendStream(st).Status == record.Applied {
-		return record.Result{}
-	}
-	open := *st
-	open.op = record.OpenOp(s.state(st).Type(), st.op.Key, 0)
-	o := s.lookAt(&open)
-	if o.changed, o.event = o.head.Exists && s.emptied(o), record.WasDeleted; o.head.Exists && !o.changed {
+// tidyRow archives what a row has lost, and removes the cells that are done with.
+func (s *sequencer) tidyRow(st *step, o *opened) record.Result {
+	row := o.head.Unaged(o.kind, s.state(st), s.store.Horizon())
+	if !s.mayTidy(st, o.step.op.Key, &o.head) && !o.head.HasDeleted(row) {
 		return record.Result{Status: record.Skipped}
+	}
+	next, hidden := o.head.Tidy(o.kind, row, s.write(st.writer))
+	if !next.IsZero() || len(hidden) > 0 {
+		s.add(st.op.Key, next, hidden)
 	}
 	return record.Result{}
 }

@@ -33,8 +33,10 @@ type sequencer struct {
 	turns   turns
 	ahead   ahead
 	opened  opened
-	indexes map[string]*draftIndex
-	fetches fetches
+	// livingHead is that of the last key with a head that living has given.
+	livingHead record.Head
+	indexes    map[string]*draftIndex
+	fetches    fetches
 
 	streamEnds   map[string]*streamEnd
 	streamGrowth int // see weighRow
@@ -55,13 +57,10 @@ type sequencer struct {
 	streamGave  bool              // an earlier stream of the command being run has given entries
 	moved       int               // see moveRow
 	sizeBefore  int               // of the batch
-	refilled    frontier.Dot      // the entry after the last of unlessRefilled
 	firstDot    frontier.Dot      // of its entries
 
 	// Gone, which may be nil, says which ended lives no island can renew.
 	Gone record.Gone
-	// Carried, which may be nil, gives the records of the files that the island is taking in.
-	Carried func() frontier.Frontier
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
 	// Scout must be set before a request that names Coming records.
@@ -229,7 +228,7 @@ func (s *sequencer) prefetch() {
 func (s *sequencer) runAll(steps []step) bool {
 	defer s.endWork()
 	clear(s.results)
-	s.sawPart, s.refilled = nil, frontier.Dot{}
+	s.sawPart = nil
 	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
 	if len(steps) > record.MaxOps && !s.payFor(0, workSteps, len(steps)-record.MaxOps) {
@@ -341,7 +340,7 @@ func (s *sequencer) run(st *step) record.Result {
 		return s.ask(st)
 	}
 	s.spareMembers(st)
-	state, keepsRows := s.replaceable(st)
+	state := s.living(st)
 	w := s.write(st.writer)
 	if w.Stamp = s.turns.admit(&st.op, state); s.turns.late {
 		return record.Result{}
@@ -353,13 +352,13 @@ func (s *sequencer) run(st *step) record.Result {
 	}
 	s.claim(st)
 	st.op.Absent, st.op.RestsOn = s.absent(&st.op, state), s.restsOn(&st.op)
-	st.op.Under, st.op.KeepsRows = s.floorFor(&st.op, state), keepsRows
+	st.op.Under = s.floorFor(&st.op, state)
 	if st.op.On(s.clock); state.HasHead() && s.livingHead.Exists {
 		return s.runOnHead(st, state, w)
 	}
 	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)
 	s.checkClaims(&st.op)
-	if hidden = s.unaged(state, hidden); keepsRows || s.spares(st, state) {
+	if hidden = s.unaged(state, hidden); s.spares(st, state) {
 		hidden = append(hidden, state.Displaced(next)...)
 	}
 	s.add(st.op.Key, next, hidden)
@@ -379,7 +378,7 @@ func (s *sequencer) unaged(state record.State, hidden []record.Sibling) []record
 func (s *sequencer) restore(st *step) record.Result {
 	now := s.stamp
 	defer func() { s.stamp = now }()
-	state, _ := s.replaceable(st)
+	state := s.living(st)
 	if s.stamp = s.turns.admit(&st.op, state); s.turns.late {
 		return record.Result{}
 	}
@@ -394,6 +393,9 @@ func (s *sequencer) write(by record.Writer) record.Write {
 
 // add makes an entry, and keeps state.
 func (s *sequencer) add(key []byte, state record.State, hidden []record.Sibling) {
+	if s.opened.row.is(key) {
+		state, hidden = s.wholeRow(state, hidden)
+	}
 	dot := s.builder.Next()
 	s.drafts.add(key, hidden, dot.Seq)
 	if !state.IsZero() {
@@ -405,6 +407,9 @@ func (s *sequencer) add(key []byte, state record.State, hidden []record.Sibling)
 
 // state is valid until the next call.
 func (s *sequencer) state(st *step) record.State {
+	if row := &s.opened.row; row.hides && row.is(st.op.Key) {
+		return row.shown
+	}
 	var carried record.State
 	if st.carries {
 		carried = st.carried

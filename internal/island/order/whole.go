@@ -43,12 +43,22 @@ func (s *sequencer) lackedOf(key []byte, records frontier.Frontier) (coming, awa
 	return s.Lacks(key, s.store.Needed(key, records).Minus(s.from(1)))
 }
 
-// forgone is the records that a head names, and that a write-off may have taken. No write waits for their rows, or erases them.
-func (s *sequencer) forgone(key []byte, head *record.Head) frontier.Frontier {
-	if s.Forgone == nil || s.from(1).Covers(head.Live) {
+// unheld is the records that a head names, and whose rows a split or a write-off keeps from the host. No write waits for those, or erases them.
+func (s *sequencer) unheld(key []byte, head *record.Head) frontier.Frontier {
+	_, away := s.lacked(key, head)
+	if s.Forgone != nil && !s.from(1).Covers(head.Live) {
+		away = away.Union(s.Forgone(key, s.store.Needed(key, head.Live).Minus(s.from(1))))
+	}
+	if len(away) == 0 {
 		return nil
 	}
-	return s.Forgone(key, s.store.Needed(key, head.Live).Minus(s.from(1)))
+	return away
+}
+
+// holdsAll reports whether the host has all the records that a head names.
+func (s *sequencer) holdsAll(key []byte, head *record.Head) bool {
+	coming, _ := s.lacked(key, head)
+	return len(coming) == 0 && s.unheld(key, head) == nil
 }
 
 // needWhole reports whether the host has all the rows of a key in some state. If not, the request waits for them, or is refused.
@@ -96,19 +106,25 @@ const (
 	undecided
 )
 
-// occupancy needs only one member, so a large collection need not be whole.
+// occupancy needs only one member, so a large collection need not be whole. After a split has cut a merge short, it goes by the rows in reach.
 func (s *sequencer) occupancy(key []byte, head *record.Head) occupancy {
-	coming, _ := s.lacked(key, head)
-	if len(coming) == 0 && s.store.MemberCount(key, head) > int(s.pending.next-s.pending.first) {
+	if s.hasManyMembers(key, head) {
 		return occupied
 	}
+	coming, _ := s.lacked(key, head)
 	switch w := s.wholeness(key, head); {
 	case w == merging && s.hasSureMember(key, head, coming), w != merging && s.draftOf(key, head).Len() > 0:
 		return occupied
-	case w == whole:
-		return vacant
+	case w == merging:
+		return undecided
 	}
-	return undecided
+	return vacant
+}
+
+// hasManyMembers reports whether a collection has more than the pending writes can have removed. That needs no copy of its index.
+func (s *sequencer) hasManyMembers(key []byte, head *record.Head) bool {
+	coming, _ := s.lacked(key, head)
+	return len(coming) == 0 && s.store.MemberCount(key, head) > int(s.pending.next-s.pending.first)
 }
 
 // hasSureMember looks at a few members for one that the coming records have not removed.
@@ -133,10 +149,10 @@ func (s *sequencer) hasSureMember(key []byte, head *record.Head, coming frontier
 	return false
 }
 
-// isVacant reports whether a collection is sure to have no member. If the host can find out, an app's request waits for that.
-func (s *sequencer) isVacant(key []byte, state record.State, head *record.Head) bool {
+// occupancyFound is occupancy. But if the host can find out more, an app's request waits for that.
+func (s *sequencer) occupancyFound(key []byte, state record.State, head *record.Head) occupancy {
 	o := s.occupancy(key, head)
-	if o == undecided && !s.isChore() && s.wholeness(key, head) == merging {
+	if o == undecided && !s.isChore() {
 		most := briefFetch
 		if f := s.fetches.byKey[string(key)]; f != nil && f.done && !f.All && (f.most == briefFetch || s.now < f.doneAt+recheckEvery) {
 			most = fullFetch // none of its few is left
@@ -145,61 +161,7 @@ func (s *sequencer) isVacant(key []byte, state record.State, head *record.Head) 
 			s.await(key)
 		}
 	}
-	return o == vacant
-}
-
-// settled is the state of a collection as a step may use it. Every op on a key passes here.
-func (s *sequencer) settled(st *step, state record.State) record.State {
-	op := &st.op
-	if op.Cond == record.IfVersion && s.meets(op, state.Clone()) {
-		s.sawPart = append(s.sawPart, op.Key)
-	}
-	removes := op.Kind <= record.Del || op.Kind == record.Expire && op.Timing.Rule() == record.After && op.Delta <= 0
-	if removes && slices.ContainsFunc(s.sawPart, func(key []byte) bool { return bytes.Equal(key, op.Key) }) {
-		state = state.Clone()
-		s.needWhole(st.op.Key, state)
-	}
-	if state.MayBeHollow() && !Blind(st.op) && !s.isChore() {
-		return s.unlessVacant(st, state.Clone())
-	}
-	return state
-}
-
-// unlessVacant is state, after logging the end of a collection that has no member left. So no write finds that it exists.
-func (s *sequencer) unlessVacant(st *step, state record.State) record.State {
-	key, head := st.op.Key, state.Head()
-	edits := st.op.Kind == record.Open && st.op.Opens() == head.Type
-	switch o := s.occupancy(key, &head); {
-	case o == occupied, o == undecided && !mindsVacancy(&st.op, state):
-	case s.isVacant(key, state, &head):
-		return s.logEmptied(st, state)
-	case edits && s.veto == record.Applied && s.draftOf(key, &head).Len() == 0 && s.wholeness(key, &head) == merging: // see mayBeNew
-		s.veto = record.Unmerged
-	}
-	return state
-}
-
-// mindsVacancy is false for an op that does the same whether or not a collection has a member left.
-func mindsVacancy(op *record.Op, state record.State) bool {
-	return op.Kind != record.Open || state.Deadline() != 0 || op.Opens() != state.Head().Type
-}
-
-// logEmptied ends the collection under a step's key.
-func (s *sequencer) logEmptied(st *step, state record.State) record.State {
-	open, w := record.OpenOp(state.Type(), st.op.Key, 0), s.write(st.writer)
-	open.Absent, w.Stamp = s.absent(&open, state), s.turns.under.LeastStamp(state)
-	next, hidden := state.WithRows(&open, record.WasDeleted.In(state.Type()), true, w)
-	if s.mayRefill(st.op.Key, new(state.Head())) {
-		next.Vacate()
-	}
-	s.add(st.op.Key, next, s.unaged(state, hidden))
-	return next
-}
-
-// mayBeNew reports whether a split keeps the host from knowing if a collection with a deadline has been emptied.
-// A member that is added then must not get that deadline. It would not, had the other side's head never come.
-func (s *sequencer) mayBeNew(o *opened) bool {
-	return o.state.Deadline() != 0 && o.state.MayBeHollow() && s.occupancy(o.step.op.Key, &o.head) == undecided && s.wholeness(o.step.op.Key, &o.head) == parted
+	return o
 }
 
 // PartedVersion is what WATCH keeps of a collection whose rows a split holds back. The version itself does not move
@@ -221,8 +183,8 @@ func (s *sequencer) isChore() bool {
 	return s.request[0].op.Kind == record.Tidy || s.request[0].op.Kind == record.End
 }
 
-// mayTidy reports whether a chore may touch a row. It has not asked for the head, so a later one may be on its way. But none shows a deleted row.
+// mayTidy reports whether a chore may archive a row. It has not asked for the head, so a renewal may be on its way.
 func (s *sequencer) mayTidy(st *step, key []byte, head *record.Head) bool {
 	coming, _ := s.lacked(key, head)
-	return len(coming) == 0 && (st.completed == nil || !s.Scout.MayChange(key, st.completed.All)) || head.HasDeleted(s.state(st))
+	return len(coming) == 0 && (st.completed == nil || !s.Scout.MayChange(key, st.completed.All))
 }

@@ -84,7 +84,7 @@ func (l *rowLog) note(b record.Batch) {
 		l.entire = l.noted
 	}
 	for e := range b.Entries {
-		if !record.IsRow(e.Key) || record.IsShelf(e.Key) {
+		if !record.IsRow(e.Key) {
 			continue
 		}
 		if key := record.Owner(e.Key); !l.limited || l.byKey[string(key)] != nil {

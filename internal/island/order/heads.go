@@ -1,0 +1,165 @@
+package order
+
+import (
+	"bytes"
+	"slices"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+)
+
+// These steps work on a collection as a whole. Each writes only its head, but for a DEL after a merge was cut short.
+
+// overHead is the state of a key with a head, as a step may use it: it says which lives have a member, and which have ended.
+// Every op on such a key passes here. It leaves the head in s.livingHead.
+func (s *sequencer) overHead(st *step, state record.State) record.State {
+	s.noteReadsOfPart(st, state)
+	state = s.withMembers(st, state)
+	if record.Due(s.livingHead.Due(), s.clock.Now) {
+		s.turns.inherit(st.op.Key, state)
+		state = s.livingHead.Ended(state, s.clock, s.builder.Next())
+		s.add(st.op.Key, state, nil)
+		state = s.withMembers(st, state)
+	}
+	return state
+}
+
+// noteReadsOfPart keeps a request from removing a collection which it, or its app, may have read without all its rows.
+func (s *sequencer) noteReadsOfPart(st *step, state record.State) {
+	op := &st.op
+	if op.Cond == record.IfVersion && s.meets(op, state) {
+		s.sawPart = append(s.sawPart, op.Key)
+	}
+	removes := op.Kind <= record.Del || op.Kind == record.Expire && op.Timing.Rule() == record.After && op.Delta <= 0
+	if removes && slices.ContainsFunc(s.sawPart, func(key []byte) bool { return bytes.Equal(key, op.Key) }) {
+		s.needWhole(op.Key, state)
+	}
+}
+
+// withMembers first logs which lives have a member, if a merge has left the head wrong about that.
+func (s *sequencer) withMembers(st *step, state record.State) record.State {
+	key, head := st.op.Key, state.Head()
+	if s.livingHead = head; s.isChore() || head.Candidates() == 0 || head.Sure && s.unheld(key, &head) == nil {
+		return state
+	}
+	if !Blind(st.op) && mindsVacancy(&st.op, &head) {
+		s.settleVacancy(st, state, &head)
+	}
+	if s.livingHead = s.byRows(key, &head); !head.Agrees(s.livingHead.Births()) {
+		state, _ = s.livingHead.Tended(state, nil, s.builder.Next())
+		s.add(key, state, nil)
+	}
+	return state
+}
+
+// byRows is a head that shows the lives which have a member here. In a merge, those that may yet get one count too.
+func (s *sequencer) byRows(key []byte, head *record.Head) (shown record.Head) {
+	if head.Exists && head.Candidates() == 1 && s.hasManyMembers(key, head) {
+		shown = *head
+		shown.Sure = s.holdsAll(key, head)
+		return shown
+	}
+	w, births := s.wholeness(key, head), s.draftOf(key, head).Lives()
+	if w == merging {
+		births = append(births, head.Births()...)
+	}
+	shown = head.Showing(births)
+	shown.Sure = w == whole && s.unheld(key, head) == nil
+	return shown
+}
+
+// settleVacancy has a request wait, if a merge may leave a collection with no member, or bring one to a collection that has none.
+func (s *sequencer) settleVacancy(st *step, state record.State, head *record.Head) {
+	key := st.op.Key
+	if head.Exists && !head.MayBeHollow() || s.occupancyFound(key, state, head) != undecided {
+		return
+	}
+	edits := st.op.Kind == record.Open && st.op.Opens() == head.Type
+	if edits && head.Exists && s.veto == record.Applied && s.draftOf(key, head).Len() == 0 { // a new member must not get the deadline of a life that is over
+		s.veto = record.Unmerged
+	}
+}
+
+// mindsVacancy is false for an op that does the same whether or not a collection has a member left.
+func mindsVacancy(op *record.Op, head *record.Head) bool {
+	return op.Kind != record.Open || head.Deadline() != 0 || op.Opens() != head.Type || !head.Exists
+}
+
+// runOnHead runs a Set, Del, Incr or Expire as the write w, on a key whose collection shows.
+func (s *sequencer) runOnHead(st *step, state record.State, w record.Write) record.Result {
+	op, head := &st.op, s.livingHead
+	result, writes := head.Admits(state, op)
+	if !writes {
+		s.add(op.Key, state.Clone(), nil)
+		return result
+	}
+	if op.Kind == record.Expire && !op.Deletes() {
+		next, hidden := head.Retimed(state, op, w)
+		s.add(op.Key, next, s.unaged(state, hidden))
+		return result
+	}
+	next, hidden := s.removed(st, state.Clone(), &head, w)
+	if !op.Deletes() { // the head takes a record with nothing in it, so that one entry has both writes
+		s.add(op.Key, record.State{}, hidden)
+		set := head.SetAfter(*op)
+		w.Dot = s.builder.Next()
+		next, hidden, _ = next.ApplyIn(s.pending.place(), &set, w)
+	}
+	s.add(op.Key, next, hidden)
+	return result
+}
+
+// removed is the state that the next record makes, if that deletes a collection.
+func (s *sequencer) removed(st *step, state record.State, head *record.Head, w record.Write) (next record.State, hidden []record.Sibling) {
+	unheld := record.Unheld{Records: s.unheld(st.op.Key, head)}
+	unheld.Mixed = unheld.Records != nil && !s.takeRowsAhead(st, head, unheld.Records)
+	w.Dot = s.builder.Next()
+	next, hidden = head.Removed(state, &st.op, unheld, w)
+	return next, s.unaged(state, hidden)
+}
+
+// takeRowsAhead removes the members that have come ahead of some records, which a removal therefore cannot name. It reports false if they are too many.
+func (s *sequencer) takeRowsAhead(st *step, head *record.Head, records frontier.Frontier) bool {
+	key, start, size := st.op.Key, s.mark(), s.builder.Size()
+	members := s.draftOf(key, head).Index.Clone()
+	if members.Len() > MaxMovedMembers {
+		return false
+	}
+	for name := range members.From("") {
+		rowKey := record.AppendRowKey(nil, head.Type, key, name)
+		if row := s.Latest(rowKey); head.HasRivalIn(row, records) {
+			next, hidden := head.Taken(head.Type, head.Unaged(head.Type, row, s.store.Horizon()), s.write(st.writer))
+			s.add(rowKey, next, hidden)
+		}
+		if s.builder.Size()-size > maxMovedBytes/2 {
+			s.takeBack(start)
+			return false
+		}
+	}
+	s.payFor(members.Len(), workSteps, 0)
+	return true
+}
+
+// tidyHead logs which lives of a key have a member, and drops those that the op names.
+func (s *sequencer) tidyHead(st *step) record.Result {
+	key, drops := st.op.Key, st.op.Drops()
+	if s.state(st).Type() == record.TypeStream && len(drops) == 0 && s.tendStream(st).Status == record.Applied {
+		return record.Result{}
+	}
+	state := s.living(st).Clone()
+	if !state.HasHead() {
+		s.add(key, state, nil)
+		return record.Result{}
+	}
+	head := s.livingHead
+	shown := s.byRows(key, &head)
+	if s.wholeness(key, &head) != whole { // the rows that are away may have members, and the head's word goes to their island too
+		shown = head.Showing(append(shown.Births(), head.Births()...))
+		shown.Sure = false
+	}
+	next, ok := shown.Tended(state, drops, s.builder.Next())
+	if s.add(key, next, nil); !ok && (!shown.Sure || len(drops) > 0) {
+		return record.Result{Status: record.Skipped}
+	}
+	return record.Result{}
+}

@@ -139,6 +139,9 @@ type Edit struct {
 	Event Event
 	Adds  bool  // it has written a cell
 	Now   int64 // as a Clock's
+	// Each entry of a row repeats its expired cells. Those that find no more Room become conflicts instead, and add their bytes to Evicted.
+	Room, Evicted int
+	Follows       frontier.Dot // the record before its request, which such conflicts name as their cause
 	// Chore says that it is no app's command. Its cells then go into a life that shows, and it fuses none.
 	Chore bool
 	// Left says that a member shows afterwards, and Sure that no other life has one.

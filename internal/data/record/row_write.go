@@ -25,14 +25,24 @@ func (h *Head) Rejoined(row, next State, e *Edit, open *Op, dot frontier.Dot) (_
 			a.in, e.Adds = h.joins(e, open), true
 		}
 	}
-	w := Write{Dot: dot, Stamp: next.Stamp()}
-	kept, hidden := h.tidied(e.Type, row, w)
+	kept, hidden := h.tidied(e.Type, row, Write{Dot: e.Follows, Stamp: next.Stamp()})
 	kept = slices.DeleteFunc(kept, func(a Sibling) bool { return h.fateOf(&a) == rival })
+	for i := len(kept) - 1; i >= 0; i-- {
+		a := &kept[i]
+		if e.Room -= a.Size(); e.Room < 0 && a.Size() > smallCell {
+			e.Evicted += a.Size()
+			hidden = append(slices.DeleteFunc(hidden, a.Is), a.Clone().lapsed(rank{next.Stamp(), e.Follows}, a.in.birth))
+			kept = slices.Delete(kept, i, i+1)
+		}
+	}
 	if len(kept) == 0 && next.Written() {
 		return next, hidden
 	}
-	return next.leaving(w, append(kept, next.siblings...)), hidden
+	return next.leaving(Write{Dot: dot}, append(kept, next.siblings...)), hidden
 }
+
+// A count takes no more than smallCell bytes, as a rule. It stays in its row, since a renewal adds it to the new one.
+const smallCell = 128
 
 // tidied gives the siblings of a row that are not done with, and those of its conflicts that are no rivals.
 func (h *Head) tidied(t Type, row State, w Write) (kept, hidden []Sibling) {

@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -179,7 +180,10 @@ func (s *sequencer) wholeRow(state record.State, hidden []record.Sibling) (recor
 	o, dot := &s.opened, s.builder.Next()
 	switch row := &o.row; {
 	case state.WrittenAt(dot):
-		next, lost := o.head.Rejoined(o.head.Unaged(o.kind, row.whole, s.store.Horizon()), state, &o.edit, &o.step.op, dot)
+		e := &o.edit
+		e.Room, e.Evicted, e.Follows = s.expiredRoom, 0, frontier.Dot{Origin: dot.Origin, Seq: max(s.firstDot.Seq-1, 1)}
+		next, lost := o.head.Rejoined(o.head.Unaged(o.kind, row.whole, s.store.Horizon()), state, e, &o.step.op, dot)
+		s.expiredRoom, s.ahead.evicted = e.Room, s.ahead.evicted+e.Evicted
 		return next, append(hidden, lost...)
 	case row.hides && state.Written():
 		return row.whole, hidden

@@ -57,6 +57,7 @@ type sequencer struct {
 	streamGave  bool              // an earlier stream of the command being run has given entries
 	moved       int               // see moveRow
 	sizeBefore  int               // of the batch
+	expiredRoom int               // see record.Edit
 	firstDot    frontier.Dot      // of its entries
 
 	// Gone, which may be nil, says which ended lives no island can renew.
@@ -228,7 +229,7 @@ func (s *sequencer) prefetch() {
 func (s *sequencer) runAll(steps []step) bool {
 	defer s.endWork()
 	clear(s.results)
-	s.sawPart = nil
+	s.sawPart, s.expiredRoom = nil, maxEncodedBytes/2
 	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
 	if len(steps) > record.MaxOps && !s.payFor(0, workSteps, len(steps)-record.MaxOps) {

@@ -65,3 +65,17 @@ func (h *Holders) Add(away Absentee) {
 func (a Absentee) Equal(b Absentee) bool {
 	return slices.Equal(a.Untold, b.Untold) && slices.Equal(a.Heard, b.Heard)
 }
+
+// MayBeIdle is false if h has only lives that show.
+func (h *Head) MayBeIdle() bool {
+	return len(h.removals) > 0 || slices.ContainsFunc(h.lives, func(l headLife) bool { return !l.shows })
+}
+
+// Terms changes whenever the fate of a birth's hidden cells may.
+func (h *Head) Terms(birth frontier.Dot) Digest {
+	l := h.lifeOf(birth)
+	if l == nil {
+		return 0
+	}
+	return h.terms(l, *l.birth(birth)).With(flag(l.runs(), 1) | flag(l.lapsed(), 2))
+}

@@ -17,12 +17,12 @@ func (f *Front) endServedFirst(now time.Duration, j *job, res *result) bool {
 	}
 	var overdue [][]byte
 	check := func(key []byte, s record.State) {
-		if deadline := s.Deadline(); deadline != 0 && record.Due(deadline, f.dueBy(now, j)) && !s.Within(f.Held()) {
+		if due := s.Due(); due != 0 && record.Due(due, f.dueBy(now, j)) && !s.Within(f.Held()) {
 			overdue = append(overdue, bytes.Clone(key))
 		}
 	}
 	for i, reading := range res.readings.all {
-		if _, _, deadline := reading.Value(); deadline != 0 {
+		if _, _, due := reading.Value(); due != 0 {
 			check(j.keys[i], reading.State())
 		}
 	}

@@ -2,7 +2,6 @@ package member
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"atoll/internal/data/epoch"
@@ -54,9 +53,8 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 			OutOfIsland: func(f frontier.Frontier) frontier.Frontier { return n.barrier.OutOfIsland(f).Minus(n.replica.Held()) },
 			Foreign:     func(time.Duration) frontier.Frontier { return n.barrier.Exempt() }, SendDown: n.sendDown, Confirmed: n.prover(o)})
 		h.Stocks, h.Scripts, h.Lacks, h.Warn = stock.NewHost(stocking{n.Node, h}, o), n.env.Scripts, n.lacks, n.warnOfLongTurn
-		h.Parting, h.Carried = n.lastParting, n.barrier.Carried
-		h.Unheard = func() bool { return len(n.roll.Partings()) > 0 }
-		h.Forgone, h.Meeting, n.meeting = n.forgone, n.meets, meeting{known: o.Inherited().Union(o.Own())}
+		h.Gone = n.gone
+		h.Forgone, n.meeting = n.forgone, meeting{known: o.Inherited().Union(o.Own())}
 		h.Roll, h.Scout, h.Torn, n.duty = n.roll, n.scout, n.torn, h
 	}
 }
@@ -127,11 +125,3 @@ func (n member) Held() frontier.Frontier { return n.replica.Held() }
 func (n member) SendUp(now time.Duration, msg []byte) { n.sendUp(now, msg) }
 
 func (n member) Owed() frontier.Frontier { return n.barrier.Owed(n.replica.Held()) }
-
-// lastParting is a host's Parting.
-func (n *Node) lastParting() uint64 {
-	if n.view.Absent == 0 {
-		return 0
-	}
-	return uint64(slices.Max(n.view.Left)) + 1
-}

@@ -130,7 +130,9 @@ func (n *Node) stepExpiry(now time.Duration) (next time.Duration) {
 		return math.MaxInt64
 	}
 	if gap := now - x.sweptAt; gap >= expireGap {
-		x.allowed = min(x.allowed+int(gap/endGap)+x.sweep.Gained(own), mostAllowed)
+		gained := x.sweep.Gained(own)
+		x.allowed = min(x.allowed+int(gap/endGap)+gained, mostAllowed)
+		x.tidying.lives.gained = min(x.tidying.lives.gained+gained, own.Timed()+mostAllowed)
 		var keys [][]byte
 		keys, x.roundEnded = x.sweep.Next(own, n.deadlineClock(now).Now, min(x.allowed, record.MaxOps))
 		if x.sweptAt, x.allowed = now, x.allowed-len(keys); len(keys) > 0 {

@@ -24,7 +24,7 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 		n.reclaimer = nil
 		return math.MaxInt64
 	}
-	// No round may end before a merge does, and its losers are archived. Only a beaten head's entry in the history says that its rows belong there too.
+	// No round may end before a merge does, and its losers are archived.
 	if now-n.expiry.mergedAt < fresh.MaxAge || slices.ContainsFunc(n.view.Core, func(m *view.Advert) bool { return m.NewLosers }) {
 		return math.MaxInt64
 	}
@@ -33,6 +33,11 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 	}
 	n.reclaimer.Tight = n.Tight()
 	return n.reclaimer.Step(now)
+}
+
+// gone is a host's record.Gone.
+func (n *Node) gone(births []frontier.Dot, notice frontier.Dot) bool {
+	return n.reclaimer != nil && n.reclaimer.Gone(births, notice)
 }
 
 // whyMarkersWait ends a full store's refusal, if many of its keys are deleted ones that cannot be freed. Deleting more would not help.

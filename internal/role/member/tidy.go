@@ -13,12 +13,16 @@ import (
 // tidyRows are looked at in each expireGap. So a deleted collection's rows go at the pace of keys that expire together.
 const tidyRows = int(expireGap / endGap)
 
-// tidying is a host's part in ending the rows that their heads hide.
+// tidying is a host's part in archiving and removing the cells that their heads hide, and in dropping the lives that show nothing.
 type tidying struct {
 	store.Tidier
 	open   int // requests
 	lookAt time.Duration
 	tendAt time.Duration // likewise, for streams
+	lives  struct {
+		open, gained              int // requests; keys that have gained a deadline, which the drops must keep up with
+		lookAt, retryAt, mergedAt time.Duration
+	}
 }
 
 // stepTending has the host join the streams that a merge has left forked. Their readers wait for that, so it has its own turn.
@@ -59,7 +63,6 @@ func (n *Node) stepTidying(now time.Duration) (next time.Duration) {
 		return x.lookAt
 	}
 	x.lookAt = now + expireGap
-	x.Expect(n.view.Absent > 0 || len(n.roll.Partings()) > 0)
 	if ops := x.Next(own, tidyRows, x.open == 0); len(ops) > 0 {
 		x.open++
 		n.front.Write(now, &order.Request{Ops: ops, Deadline: now + expireEvery, Done: func(o order.Outcome) {
@@ -71,4 +74,36 @@ func (n *Node) stepTidying(now time.Duration) (next time.Duration) {
 		x.lookAt = now + tick
 	}
 	return x.lookAt
+}
+
+func (n *Node) stepLives(now time.Duration) (next time.Duration) {
+	x, own := &n.expiry.tidying, n.replica.Store()
+	l := &x.lives
+	if !own.HasIdleLives() || !n.tidies() || l.open >= maxOpenEnds {
+		return math.MaxInt64
+	}
+	if now < l.lookAt {
+		return l.lookAt
+	}
+	if now >= l.retryAt {
+		l.retryAt = now + expireEvery
+		x.Retry()
+		if mergedAt := max(n.followedAt, n.expiry.mergedAt); mergedAt != l.mergedAt {
+			l.mergedAt = mergedAt
+			x.Merged()
+		}
+	}
+	holders := new(record.Holders)
+	if n.reclaimer != nil {
+		holders = n.reclaimer.Holders()
+	}
+	ops := x.NextLives(own, min(tidyRows+l.gained, record.MaxOps), holders, n.replica.Held())
+	if l.gained = max(l.gained-len(ops), 0); len(ops) > 0 {
+		l.open++
+		n.front.Write(now, &order.Request{Ops: ops, Deadline: now + expireEvery, Done: func(order.Outcome) { l.open-- }})
+	}
+	if l.lookAt = now + tick; own.HasLivesToLookAt() {
+		l.lookAt = now + expireGap
+	}
+	return l.lookAt
 }

@@ -141,7 +141,6 @@ func (c *chunkReader) read(chunk []byte) ([]record.Entry, error) {
 	c.coder.Recycle()
 	for r.Len() > 0 {
 		e := record.Entry{Key: c.columns.TakeKey(r), State: c.coder.ReadState(r)}
-		e.State.CheckRead(e.Key, r)
 		if n := r.Count(); n > 0 {
 			e.Dot, e.Hidden = c.coder.ReadDot(r), c.coder.ReadSiblings(r, n)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"atoll/internal/data/collection"
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 )
@@ -14,22 +15,23 @@ import (
 // collections has an index of each key that has rows under it. All of it follows from the states, so none is on disk.
 type collections struct {
 	byKey  map[string]*members
-	hidden int // rows that wait to be tidied
+	hidden int // rows that have cells which do not show
 	bytes  int64
 	owners rowSet // the rows whose keys may be in byKey, so that a write of a string need not look
 	// listed has the rows that were last put among the shown. It spares a write of a field the search of a large index.
 	listed rowSet
 
-	untidy    btree.Set[string] // the keys that have work for a Tidier
-	untidied  uint64            // counts the changes to those
+	untidy    btree.Set[string] // the keys whose hidden rows a Tidier has yet to be through with
 	anyUntidy atomic.Bool
-	refilled  atomic.Int64      // how many are
-	loose     btree.Set[string] // the streams that may have work for one; see streams.go
+	misstated atomic.Int64                      // how many are
+	held      atomic.Pointer[frontier.Frontier] // by the store, at least, while any is
+	loose     btree.Set[string]                 // the streams that may have work for one; see streams.go
 	anyLoose  atomic.Bool
 	awaiting  awaiting
 
-	coder record.Coder
-	key   []byte
+	coder  record.Coder
+	key    []byte
+	births []frontier.Dot
 }
 
 // members is what is known of the rows under one key.
@@ -43,7 +45,8 @@ type members struct {
 	lateChange uint64
 	lateBefore generation // the one after that of the last such row
 	loose      bool
-	dormant    bool // a renewal may add to the count of a member that is shown
+	// misstated says that the head's word on which lives show is not what the rows have. A merge can do that, and the host then corrects it.
+	misstated bool
 	*extras
 }
 
@@ -51,7 +54,6 @@ type members struct {
 type extras struct {
 	hidden   [record.Types]collection.Index
 	suspects collection.Index // the keys of the rows that may have conflicts
-	beaten   collection.Index // likewise, of those that the head Beats
 	tidying
 }
 
@@ -73,16 +75,10 @@ func (m *members) hiddenCount() (n int) {
 
 func (m *members) suspected() bool { return m != nil && m.extras != nil && m.suspects.Len() > 0 }
 
-// hollow reports whether the head claims members that it lacks, as when each of two islands has removed some. So is one that denies those it has.
-func (m *members) hollow() bool { return m.head.Exists && m.shown.Len() == 0 || m.refilled() }
-
-// refilled reports whether a merge has brought members of a collection that was emptied without them.
-func (m *members) refilled() bool { return m != nil && m.head.Vacated && m.shown.Len() > 0 }
-
 func (m *members) bytes() int64 {
 	size := membersBytes + int64(len(m.key)) + m.shown.Bytes()
 	if m.extras != nil {
-		size += membersBytes + m.suspects.Bytes() + m.beaten.Bytes()
+		size += membersBytes + m.suspects.Bytes() + m.tidying.bytes()
 		for t := range m.hidden {
 			size += m.hidden[t].Bytes()
 		}
@@ -103,7 +99,7 @@ func (s *Store) addMembers(key []byte) *members {
 }
 
 // change runs edit on the members of a key, and keeps the totals.
-func (s *Store) change(key []byte, edit func(m *members)) {
+func (s *Store) change(key []byte, edit func(m *members)) *members {
 	c := &s.collections
 	m := c.byKey[string(key)]
 	if m != nil {
@@ -112,39 +108,39 @@ func (s *Store) change(key []byte, edit func(m *members)) {
 		m = s.addMembers(key)
 	}
 	s.states.snapshots.saveMembers(m)
-	before, wasHollow, wasRefilled := m.hiddenCount(), m.hollow(), m.refilled()
-	if edit(m); m.refilled() && !wasRefilled {
-		c.refilled.Add(1)
-	} else if wasRefilled && !m.refilled() {
-		c.refilled.Add(-1)
+	before, wasMisstated := m.hiddenCount(), m.misstated
+	if edit(m); len(m.ahead) == 0 || m.misstated {
+		m.misstated = !m.head.Agrees(m.shown.Lives())
+	}
+	if m.misstated != wasMisstated {
+		c.misstated.Add(int64(count(m.misstated) - count(wasMisstated)))
 	}
 	hidden := m.hiddenCount()
 	c.hidden += hidden - before
-	s.states.markersMade += uint64(max(hidden-before, 0)) // some wait for the floor to rise
-	if hidden > 0 && m.head.MayHaveLosers() {             // those are conflicts before any is archived
+	if hidden > 0 && m.head.MayHaveLosers() { // those are conflicts before any is archived
 		s.states.suspect(s.states.hash(key), key)
 	}
-
-	if hidden > 0 || m.hollow() {
-		c.untidy.Insert(m.key)
-		if m.more(); m.hollow() && !wasHollow {
-			m.reopen()
-		}
-		if !m.done {
-			c.untidied++
-		}
-	} else if m.extras != nil {
-		if c.untidy.Delete(m.key); !m.suspected() {
+	if m.extras != nil {
+		if c.setUntidy(m, hidden > 0 && !m.done); hidden == 0 && !m.suspected() {
 			m.extras = nil
 		}
 	}
-	c.anyUntidy.Store(c.untidy.Len() > 0)
-	if m.extras == nil && m.shown.Len()+len(m.ahead) == 0 {
+	if m.extras == nil && m.shown.Len()+len(m.ahead) == 0 && !m.misstated {
 		delete(c.byKey, m.key)
 		c.setLoose(m, false)
 	} else {
 		c.bytes += m.bytes()
 	}
+	return m
+}
+
+func (c *collections) setUntidy(m *members, untidy bool) {
+	if untidy {
+		c.untidy.Insert(m.key)
+	} else {
+		c.untidy.Delete(m.key)
+	}
+	c.anyUntidy.Store(c.untidy.Len() > 0)
 }
 
 // follow comes after the join of an entry, if the store has any collection or the entry is part of one.
@@ -159,20 +155,27 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 	}
 	row := s.states.cell(*slot).row()
 	state, _ := s.states.decode(&s.collections.coder, rest)
-	s.change(record.Owner(e.Key), func(m *members) {
-		if isRow {
-			s.noteLateRow(m, e.Key, state)
-			s.followRow(m, row, e.Key, state)
-			return
-		}
+	if !isRow {
 		s.collections.owners.add(row)
-		if s.followHead(m, state.Head()); m.suspected() {
+		m := s.change(e.Key, func(m *members) { s.followHead(m, state.Head()) })
+		if s.states.idle.note(row, m.misstated || m.head.MayBeIdle()); m.suspected() {
 			s.states.suspects.add(row)
 		}
+		return
+	}
+	changed, owner := s.states.log.rowChanged, record.Owner(e.Key)
+	m := s.change(owner, func(m *members) {
+		s.noteLateRow(m, e.Key, state)
+		s.followRow(m, row, e.Key, state, changed)
 	})
+	if changed && m.misstated {
+		if slot, _ := s.states.find(s.states.hash(owner), owner); slot != nil {
+			s.states.idle.note(s.states.cell(*slot).row(), true)
+		}
+	}
 }
 
-func (s *Store) followRow(m *members, row int, key []byte, state record.State) {
+func (s *Store) followRow(m *members, row int, key []byte, state record.State, changed bool) {
 	if state.Forked() || s.history.mayList(key) {
 		m.more().suspects.Add(key)
 		owner := record.Owner(key)
@@ -180,40 +183,39 @@ func (s *Store) followRow(m *members, row int, key []byte, state record.State) {
 	} else if m.extras != nil {
 		m.suspects.Remove(key)
 	}
-	m.dormant = m.dormant || state.HasDormant()
-	s.collections.judge(m, row, key, state)
+	s.collections.judge(m, row, key, state, changed)
 }
 
-// judge puts a row in the indexes where it belongs.
-func (c *collections) judge(m *members, row int, key []byte, state record.State) {
-	if state.Shows() && m.head.Lacks(state) {
+// judge puts a row in the indexes where it belongs. changed is false if a Tidier would find nothing new in what it hid before.
+func (c *collections) judge(m *members, row int, key []byte, state record.State, changed bool) {
+	if m.head.Lacks(state) && state.Shows() {
 		m.ahead = append(m.ahead, uint32(row))
 		return
 	}
 	t, _, name := record.SplitRowKey(key)
-	listed := c.listed.has(row) && t <= record.TypeSet && m.hiddenCount() == 0
+	v := m.head.Judge(t, state, c.births[:0])
+	c.births = v.Lives
+	listed := c.listed.has(row) && t <= record.TypeSet && m.hiddenCount() == 0 && m.shown.OnlyOf(v.Lives)
 	if c.listed.remove(row); t == m.head.Type {
-		value, exists := m.head.Shown(t, state).Value(nil)
-		if exists {
+		if v.Shows {
 			c.listed.add(row)
 		}
-		if !exists || !listed {
-			m.shown.Follow(t, name, value, exists)
+		if !v.Shows || !listed {
+			m.shown.Follow(t, name, v.Value, v.Shows, v.Lives...)
 		}
 		if t == record.TypeStream && !m.loose {
-			c.setLoose(m, stream.Loosens(string(name), exists, state.Forked() || c.awaiting.byKey[m.key] > 0, m.tip))
+			c.setLoose(m, stream.Loosens(string(name), v.Shows, state.Forked() || c.awaiting.byKey[m.key] > 0, m.tip))
 		}
 	}
-	if m.head.Hides(t, state) {
-		m.more().hidden[t].Add(name)
-		m.reopen()
+	if v.Hides {
+		hidden := &m.more().hidden[t]
+		before := hidden.Len()
+		if hidden.Add(name); changed || v.Done || hidden.Len() > before {
+			m.enqueue(t, name)
+		}
 	} else if m.extras != nil {
 		m.hidden[t].Remove(name)
-	}
-	if m.extras != nil && m.head.Beats(t, state) {
-		m.beaten.Add(key)
-	} else if m.extras != nil {
-		m.beaten.Remove(key)
+		m.queue[t].Remove(name)
 	}
 }
 
@@ -221,50 +223,44 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State)
 func (s *Store) followHead(m *members, head record.Head) {
 	old := m.head
 	m.head = head
-	shrunk := old.Type != head.Type || !head.Keeps(&old)
-	if shrunk && m.shown.Len() > 0 {
-		m.more().hidden[old.Type].Take(&m.shown)
-	} else if shrunk {
-		m.shown = collection.Index{}
-	} else if m.dormant && (head.Revives(&old) || head.WakesOthers(&old)) {
-		for name := range m.shown.Clone().From("") {
-			s.judgeAgain(m, record.AppendRowKey(s.collections.key[:0], head.Type, []byte(m.key), name))
-		}
+	change := head.Since(&old, m.shown.Lives())
+	if change != record.Same && m.extras != nil {
+		s.catchUnlisted(m, &old)
 	}
-	if m.extras != nil {
-		returned := head.Revives(&old) || shrunk && len(head.Live.Intersect(old.Live)) > 0
-		if returned {
-			m.awaited, m.settled = nil, nil
+	switch {
+	case m.shown.Len() == 0:
+		m.shown = collection.Index{}
+	case change == record.AllGone, old.Type != head.Type:
+		if m.more().hide(old.Type, &m.shown); change != record.AllGone {
+			change = record.Rejudge
 		}
-		for t := range record.Types {
-			if returned && t == head.Type || head.BeatsMore(t, &old) {
-				for name := range m.hidden[t].Clone().From("") {
-					s.judgeAgain(m, record.AppendRowKey(s.collections.key[:0], t, []byte(m.key), name))
-				}
-			}
+	case change >= record.Shrunk:
+		s.judgeAll(m, head.Type, &m.shown)
+	}
+	if change != record.Same && m.extras != nil {
+		if change == record.Rejudge {
+			s.judgeAll(m, head.Type, &m.hidden[head.Type])
 		}
-		if head.MayUnlist(&old) {
-			s.catchUnlisted(m, &old)
+		for key := range m.suspects.From("") { // a cell that has lost to a removal is in neither index
+			s.judgeAgain(m, []byte(key), false)
 		}
-		if returned || shrunk {
-			for key := range m.suspects.From("") {
-				s.catchHidden([]byte(key), &old, &head)
-				s.judgeAgain(m, []byte(key))
-			}
-		}
-		if shrunk || returned || head.MayHaveLosers() || m.hollow() {
-			m.reopen()
-		}
+		m.wake(&head)
 	}
 	ahead := m.ahead
 	m.ahead = ahead[:0]
 	for _, row := range ahead {
 		if key := s.rowUnder(m, s.collections.key, row); key != nil {
-			s.judgeAgain(m, key)
+			s.judgeAgain(m, key, true)
 		}
 	}
 	if len(m.ahead) == 0 && cap(m.ahead) > 4 {
 		m.ahead = nil
+	}
+}
+
+func (s *Store) judgeAll(m *members, t record.Type, names *collection.Index) {
+	for name := range names.Clone().From("") {
+		s.judgeAgain(m, record.AppendRowKey(s.collections.key[:0], t, []byte(m.key), name), true)
 	}
 }
 
@@ -278,19 +274,20 @@ func (s *Store) rowUnder(m *members, room []byte, row uint32) []byte {
 	return nil
 }
 
-func (s *Store) judgeAgain(m *members, key []byte) {
+func (s *Store) judgeAgain(m *members, key []byte, changed bool) {
 	s.collections.key = key
 	if slot, rest := s.states.find(s.states.hash(key), key); slot != nil {
 		state, _ := s.states.decode(&s.collections.coder, rest)
-		s.collections.judge(m, s.states.cell(*slot).row(), key, state)
+		s.collections.judge(m, s.states.cell(*slot).row(), key, state, changed)
 	}
 }
 
-// headOf is that of a key, with what its history may hold.
-func (s *Store) headOf(key []byte, state record.State) record.Head {
-	head := state.Head()
-	head.Contested = head.Contested || s.history.mayList(key)
-	return head
+// headOver is the head that judges a row.
+func (s *Store) headOver(row []byte) *record.Head {
+	if m := s.collections.byKey[string(record.Owner(row))]; m != nil {
+		return &m.head
+	}
+	return new(s.states.state(record.Owner(row)).Head())
 }
 
 // shown is a state without what its head hides, if it is a row's.
@@ -298,9 +295,8 @@ func (s *Store) shown(key []byte, state record.State) record.State {
 	if !record.IsRow(key) {
 		return state
 	}
-	t, owner, _ := record.SplitRowKey(key)
-	head := s.states.state(owner).Head()
-	return head.Shown(t, state)
+	t, _, _ := record.SplitRowKey(key)
+	return s.headOver(key).Shown(t, state)
 }
 
 // pinned reports whether a key must stay, though it has no value: for its history, or for the rows under it.
@@ -334,7 +330,7 @@ func (s *Store) Members(key []byte) (_ *collection.Index, _ record.Head, settled
 // It is 0 unless that is all of them.
 func (s *Store) MemberCount(key []byte, head *record.Head) int {
 	defer s.mu.read().RUnlock()
-	if m := s.collections.byKey[string(key)]; m != nil && head.Keeps(&m.head) {
+	if m := s.collections.byKey[string(key)]; m != nil && head.Since(&m.head, m.shown.Lives()) <= record.Hidden {
 		return m.shown.Len()
 	}
 	return 0
@@ -359,18 +355,14 @@ func (s *Store) LastRow(key []byte, t record.Type, upTo string) (last string) {
 	return last
 }
 
-// Beaten lists the rows that a key's head Beats, as far as their keys fit in size.
-func (s *Store) Beaten(key []byte, size int) (rows [][]byte, all bool) {
-	defer s.mu.read().RUnlock()
-	if m := s.collections.byKey[string(key)]; m != nil && m.extras != nil {
-		for row := range m.beaten.From("") {
-			if size -= len(row); size < 0 {
-				return rows, false
-			}
-			rows = append(rows, []byte(row))
-		}
+// isMisstated reports whether a host must correct a key's head before that is read. If some rows have yet to come, only a member that is here proves anything.
+func (s *Store) isMisstated(key []byte) bool {
+	c := &s.collections
+	if c.misstated.Load() == 0 {
+		return false
 	}
-	return rows, true
+	m, held := c.byKey[string(key)], c.held.Load()
+	return m != nil && m.misstated && (!m.head.Exists && m.shown.Len() > 0 || held != nil && held.Covers(m.head.Past()))
 }
 
 func (s *Store) unsettled(m *members) bool {

@@ -13,7 +13,7 @@ const (
 	shelfBlocks = 256
 )
 
-// deadlines finds the keys whose time has come, at 8 bytes for a block of rows. It has a time before which
+// deadlines finds the keys with a life whose time has come, at 8 bytes for a block of rows. It has a time before which
 // nothing is due in each block, and in each shelf of blocks. Writes only lower those times, and a Sweep makes them exact.
 type deadlines struct {
 	blocks, shelves []soonest
@@ -84,27 +84,20 @@ func (s *Store) Timed() int { return int(s.states.deadlines.timed.Load()) }
 // Deadline is that of record.State, and whether the key has a value.
 func (s *Store) Deadline(key []byte) (deadline int64, exists bool) {
 	defer s.mu.read().RUnlock()
-	if _, rest := s.states.find(s.states.hash(key), key); rest != nil {
-		_, exists, _ = cutValue(rest)
-		deadline = s.states.deadlineIn(rest)
-	}
-	return deadline, exists
+	info := s.states.info(key)
+	return info.Deadline, info.Exists
 }
 
 // MayHaveOverdue takes no lock.
-func (s *Store) MayHaveOverdue() bool { return s.Timed() > 0 || s.collections.refilled.Load() > 0 }
+func (s *Store) MayHaveOverdue() bool { return s.Timed() > 0 || s.collections.misstated.Load() > 0 }
 
-func (s *Store) isRefilled(key []byte) bool {
-	defer s.mu.read().RUnlock()
-	return s.collections.byKey[string(key)].refilled()
-}
-
-// Overdue lists those of some keys that a host must write before they are read: they still have a value though its deadline has come,
-// or do not exist though a merge has brought members.
+// Overdue lists those of some keys that a host must write before they are read: a life still runs though its deadline has come,
+// or a merge has changed which lives show.
 func (s *Store) Overdue(keys [][]byte, now int64) (overdue [][]byte) {
-	for i := 0; i < len(keys) && s.MayHaveOverdue(); i++ {
-		if deadline, _ := s.Deadline(keys[i]); record.Due(deadline, now) || s.collections.refilled.Load() > 0 && s.isRefilled(keys[i]) {
-			overdue = append(overdue, keys[i])
+	defer s.mu.read().RUnlock()
+	for _, key := range keys {
+		if _, rest := s.states.find(s.states.hash(key), key); record.Due(s.states.deadlineIn(rest), now) || s.isMisstated(key) {
+			overdue = append(overdue, key)
 		}
 	}
 	return overdue
@@ -113,7 +106,7 @@ func (s *Store) Overdue(keys [][]byte, now int64) (overdue [][]byte) {
 // Overdue is the same for the entries of a scan. A page of changes only tells of what has been logged.
 func (p *Page) Overdue(listing Listing, now int64) (overdue [][]byte) {
 	for i := 0; i < len(p.Entries) && (listing == Keys || listing == Sample); i++ {
-		if record.Due(p.Entries[i].Deadline, now) {
+		if record.Due(p.Entries[i].Due, now) || p.Entries[i].misstated {
 			overdue = append(overdue, p.Entries[i].Key)
 		}
 	}

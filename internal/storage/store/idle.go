@@ -2,8 +2,10 @@ package store
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -65,3 +67,86 @@ func (s *Store) HasIdleLives() bool {
 
 // AwaitsRoll reports whether a Tidier has found one that a roll call may let go. It takes no lock.
 func (s *Store) AwaitsRoll() bool { return s.states.idle.any(record.HeldHere) }
+
+// Retry has the keys that wait for a roll call looked at again, since an op of theirs may have failed.
+func (w *Tidier) Retry() { w.holders.Here = nil }
+
+// Merged says that records of another island have come, or that the Tidier has a new host.
+func (w *Tidier) Merged() { w.holders, w.looked = record.Holders{}, false }
+
+// NextLives gives the next ops on heads, which correct what those say of their lives, give notices, and drop what nobody can bring back.
+// held is what the store holds. It takes a bounded time.
+func (w *Tidier) NextLives(s *Store, most int, holders *record.Holders, held frontier.Frontier) (ops []record.Op) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	idle, turn := &s.states.idle, tidyTurn{store: s, left: most}
+	if !w.looked || !slices.Equal(w.holders.Here, holders.Here) {
+		idle.release(record.HeldHere)
+	}
+	if !w.looked || !slices.EqualFunc(w.holders.Away, holders.Away, record.Absentee.Equal) {
+		idle.release(record.HeldAway)
+	}
+	w.holders, w.looked = *holders, true
+	for looks := looksPerOp * most; looks > 0 && turn.left > 0 && idle.any(record.NotHeld); looks-- {
+		if w.row = idle[record.NotHeld].next(w.row); w.row < 0 {
+			w.row = idle[record.NotHeld].next(0)
+		}
+		if hold := turn.lookAtLives(s.states.keyAt(nil, uint32(w.row)), holders, held); hold == record.NotHeld {
+			idle.remove(w.row)
+		} else {
+			idle.put(w.row, hold)
+		}
+	}
+	return turn.ops
+}
+
+// looksPerOp is because a key is looked at before its roll call too.
+const looksPerOp = 3
+
+// lookAtLives adds the op that a key needs, and says what to wait for before the next look. NotHeld is for the key's next change.
+func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontier.Frontier) (wait record.Hold) {
+	s := t.store
+	m := s.collections.byKey[string(key)]
+	if m == nil {
+		m = &members{head: s.states.lend(&t.loan, key).Head()}
+	}
+	var drops []record.Dropped
+	var waits [record.HeldAway + 1]bool
+	shown, needsWord := m.shown.Lives(), m.misstated
+	for _, l := range m.head.Lives() {
+		switch hold := holders.Hold(l.Births, l.Notice); {
+		case slices.ContainsFunc(shown, l.Births.Has):
+		case l.Notice == frontier.Dot{}:
+			needsWord = true
+		case hold != record.NotHeld:
+			waits[hold] = true
+		case m.mayOweConflicts():
+			waits[record.HeldHere] = true
+		default:
+			drops = append(drops, l.Dropped())
+		}
+	}
+	// Rows that have yet to come may show. Only a merge brings them.
+	if needsWord && !held.Covers(m.head.Live) && !s.isMisstated(key) {
+		needsWord, waits[record.HeldAway] = false, true
+	}
+	switch {
+	case needsWord || len(drops) > 0:
+		t.left--
+		t.add(record.DropOp(key, drops))
+		return record.HeldHere
+	case waits[record.HeldHere]:
+		return record.HeldHere
+	case waits[record.HeldAway]:
+		return record.HeldAway
+	}
+	return record.NotHeld
+}
+
+// mayOweConflicts reports whether some hidden rows may have losers that are not archived yet. A drop would end those.
+func (m *members) mayOweConflicts() bool {
+	return m.hiddenCount() > 0 && !m.done && (m.suspected() || m.head.MayHaveLosers())
+}
+
+// HasLivesToLookAt reports whether NextLives has work that waits for nothing. It takes no lock.
+func (s *Store) HasLivesToLookAt() bool { return s.states.idle.any(record.NotHeld) }

@@ -18,7 +18,7 @@ const (
 // Markers counts the keys that have no value, and those that have ever come to have none.
 func (s *Store) Markers() (now int, ever uint64) {
 	defer s.mu.read().RUnlock()
-	return s.states.markerCount() + s.collections.hidden + s.collections.awaiting.rows, s.states.markersMade
+	return s.states.markerCount() + s.collections.awaiting.rows, s.states.markersMade
 }
 
 func (t *states) markerCount() int { return t.rows.len - t.unusedRows - t.live }
@@ -28,7 +28,6 @@ func (t *states) markerCount() int { return t.rows.len - t.unusedRows - t.live }
 func (s *Store) Freeable(from, look int) (keys [][]byte, next int, waiting bool) {
 	defer s.mu.read().RUnlock()
 	floor := s.Floor()
-	waiting = s.collections.hidden > 0
 	next = s.states.eachMarker(from, look, func(row int, state record.State) {
 		state = state.Without(s.history.horizon.Horizon)
 		frees := floor.Frees(state)
@@ -174,6 +173,7 @@ func (t *states) drop(row int, key []byte) {
 	t.markers.remove(row)
 	t.suspects.remove(row)
 	t.members.remove(row)
+	t.idle.remove(row)
 	t.reused.remove(row)
 	t.unused.add(row)
 	t.unusedRows, t.firstUnused = t.unusedRows+1, min(t.firstUnused, row)

@@ -87,7 +87,7 @@ func (s *Store) suspectFrom(snapshot int, key []byte, from string) (least []byte
 		least = []byte(row)
 		break
 	}
-	if !m.head.MayHaveLosers() && !s.history.mayList(key) {
+	if !m.head.MayHaveLosers() {
 		return least
 	}
 	// Its hidden rows may have lost with their head, and wait to be archived.
@@ -134,10 +134,7 @@ func (i *Inspection) underHead(row []byte, snapshot int) {
 	if snapshot >= 0 {
 		state = i.store.states.stateIn(snapshot, key)
 	}
-	head := i.store.headOf(key, state)
-	if head.Strands(t, head.Unaged(t, i.State, i.horizon)) {
-		head = *head.WithoutStrays()
-	}
+	head := state.Head()
 	for _, loser := range head.Lost(t, head.Unaged(t, i.State, i.horizon)) {
 		orphans := &i.store.history.orphans
 		if i.holdsBack() && orphans.passing(loser.Dot) {

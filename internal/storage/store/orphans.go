@@ -80,17 +80,13 @@ func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 }
 
 // catchHidden is catchOrphans for a row whose head has changed. A third island's DEL may have seen only the loser.
-func (s *Store) catchHidden(key []byte, before, after *record.Head) {
-	t, owner, _ := record.SplitRowKey(key)
-	row, was, is := s.states.state(key), *before, *after
-	if s.history.mayList(owner) {
-		was.Contested, is.Contested = true, true
-	}
-	e := &record.Entry{Key: key, Hidden: is.Lost(t, row)}
+func (s *Store) catchHidden(key []byte, was, is *record.Head) {
+	t, _, _ := record.SplitRowKey(key)
+	row := s.states.state(key)
+	e, shown := &record.Entry{Key: key, Hidden: is.Lost(t, row)}, is.Shown(t, row)
 	if row.Forked() {
-		s.history.catchOrphans(e, was.Shown(t, row), is.Shown(t, row))
+		s.history.catchOrphans(e, was.Shown(t, row), shown)
 	}
-	shown := is.Shown(t, row)
 	s.keepLost(e, was, row, func(loser *record.Sibling) bool { return shown.HasSibling(loser.Dot) })
 }
 
@@ -99,23 +95,21 @@ func (s *Store) catchLost(e *record.Entry, before, after record.State) {
 	if !record.IsRow(e.Key) {
 		return
 	}
-	t, key, _ := record.SplitRowKey(e.Key)
-	head := s.headOf(key, s.states.state(key))
+	t, _, _ := record.SplitRowKey(e.Key)
+	head := s.headOver(e.Key)
 	lost := head.Lost(t, after)
 	s.keepLost(e, head, before, func(loser *record.Sibling) bool { return hasDot(lost, loser) })
 }
 
 // keepLost makes orphans of the hidden losers that a row has had under a head, unless e archives them or they stay.
-// Some have lost to a rival that is hidden too. The others have lost with their head, which may be passing by.
-func (s *Store) keepLost(e *record.Entry, head record.Head, row record.State, stays func(*record.Sibling) bool) {
+// One with no rival has lost by its head, which may be passing by.
+func (s *Store) keepLost(e *record.Entry, head *record.Head, row record.State, stays func(*record.Sibling) bool) {
 	t, _, _ := record.SplitRowKey(e.Key)
 	h := &s.history
 	row = head.Unaged(t, row, h.horizon.Horizon)
-	lost, settled := head.Lost(t, row), head.Within(h.orphans.merged)
-	head.Contested = false
-	toRivals := head.Lost(t, row)
-	for _, loser := range slices.Concat(toRivals, lost) {
-		keep := h.orphans.listed[loser.Dot] != 0 || loser.LostWithin(h.orphans.merged) && (settled || hasDot(toRivals, &loser))
+	settled := row.Forked() || head.Within(h.orphans.merged)
+	for _, loser := range head.Lost(t, row) {
+		keep := h.orphans.listed[loser.Dot] != 0 || settled && loser.LostWithin(h.orphans.merged)
 		if keep && !stays(&loser) && !hasDot(slices.Concat(e.Hidden, h.inMemory(e.Key)), &loser) {
 			h.orphans.catch(e.Key, loser)
 		}
@@ -128,16 +122,12 @@ func hasDot(some []record.Sibling, of *record.Sibling) bool {
 
 // catchUnlisted is catchHidden for all the rows that may be conflicts.
 func (s *Store) catchUnlisted(m *members, before *record.Head) {
-	key := []byte(m.key)
-	if !before.MayHaveLosers() && !s.history.mayList(key) {
-		for row := range m.suspects.From("") {
-			s.catchHidden([]byte(row), before, &m.head)
-		}
-		return
+	for row := range m.suspects.From("") {
+		s.catchHidden([]byte(row), before, &m.head)
 	}
-	for t := record.TypeHash; t < record.Types; t++ {
+	for t := record.TypeHash; t < record.Types && before.MayHaveLosers(); t++ {
 		for name := range m.hidden[t].From("") {
-			s.catchHidden(record.AppendRowKey(nil, t, key, name), before, &m.head)
+			s.catchHidden(record.AppendRowKey(nil, t, []byte(m.key), name), before, &m.head)
 		}
 	}
 }
@@ -147,9 +137,8 @@ func (s *Store) mayHideLoser(row []byte) bool {
 	if s.collections.hidden == 0 || !record.IsRow(row) {
 		return false
 	}
-	key := record.Owner(row)
-	m := s.collections.byKey[string(key)]
-	return m != nil && m.hiddenCount() > 0 && (m.head.MayHaveLosers() || s.history.mayList(key))
+	m := s.collections.byKey[string(record.Owner(row))]
+	return m != nil && m.hiddenCount() > 0 && m.head.MayHaveLosers()
 }
 
 func (t *orphans) catch(key []byte, loser record.Sibling) {

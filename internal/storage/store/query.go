@@ -66,13 +66,14 @@ type Entry struct {
 	Event record.Event // in Changes, State may already be that of a later one
 	State record.State
 	Type  record.Type // of the state
-	// Deadline is that of the state, even if the query is Bare. It does not cross a link.
-	Deadline int64
+	// Due is that of the state, even if the query is Bare. These do not cross a link.
+	Due       int64
+	misstated bool
 }
 
 // page lists, for Conflicted, the keys that may have conflicts.
 func (s *Store) page(q Query) Page {
-	p := pager{Query: q, states: &s.states}
+	p := pager{Query: q, store: s, states: &s.states}
 	switch q.Listing {
 	case Count:
 		stats := s.Stats()
@@ -112,6 +113,7 @@ func (s *Store) listSorted(p *pager) {
 // A pager fills a Page, under the store's lock.
 type pager struct {
 	Query
+	store      *Store
 	states     *states
 	unseen     generation // rows of earlier ones are within Since
 	page       Page
@@ -145,7 +147,7 @@ func (p *pager) offer(number int) *Entry {
 	if state.Within(p.Since) && (!state.HasHead() || p.Since.Covers(state.Live())) { // its rows may be from earlier records
 		return nil
 	}
-	e := Entry{Key: split.append(make([]byte, 0, len(key))), Event: state.Event(), Type: state.Type(), Deadline: state.Deadline()}
+	e := Entry{Key: split.append(make([]byte, 0, len(key))), Event: state.Event(), Type: state.Type(), Due: state.Due(), misstated: p.store.isMisstated(key)}
 	if p.size += len(key) + entryOverhead; !p.Bare {
 		e.State, p.size = state.Clone(), p.size+len(rest)
 	}

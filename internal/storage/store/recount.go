@@ -116,9 +116,9 @@ func (r recounted) Counted(key []byte) record.Counted {
 	c, met := r.states[string(key)]
 	if !met {
 		state := r.store.State(key)
-		if record.IsRow(key) && state.HasDormant() {
+		if record.IsRow(key) {
 			t, _, _ := record.SplitRowKey(key)
-			state = r.HeadOver(key).Woken(t, state)
+			state = r.HeadOver(key).Shown(t, state)
 		}
 		c, r.read = state.Counted(), r.read+count(len(r.states) > 0)*state.Size()
 		r.states[string(key)] = c

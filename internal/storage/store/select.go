@@ -22,7 +22,9 @@ func (s *Store) GetInfos(keys [][]byte, each func(Info)) {
 func (t *states) info(key []byte) (info Info) {
 	if _, rest := t.find(t.hash(key), key); rest != nil {
 		info.Value, info.Exists, _ = cutValue(rest)
-		info.Type, info.Deadline = t.typeOf(key, info.Value), t.deadlineIn(rest)
+		if info.Type = t.typeOf(key, info.Value); t.deadlineIn(rest) != 0 { // which is only the soonest
+			t.show(key, func(s record.State) { info.Deadline = s.Deadline() })
+		}
 	}
 	return info
 }

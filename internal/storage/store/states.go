@@ -13,7 +13,7 @@ import (
 
 // states holds every key's state, each in one cell of the arena:
 //
-//	row number (4 bytes), key (see stems), value length + 1 (0 if none), value, any deadline, state
+//	row number (4 bytes), key (see stems), value length + 1 (0 if none), value, when it is due, state
 //
 // The value is what a read gives, so Get decodes no state; the state refers to it
 // and does not repeat it. A key keeps its row until it is freed, and a new key takes the first unused one.
@@ -199,7 +199,7 @@ func (t *states) encode(b []byte, s record.State) (c cell, exists bool) {
 		b = append(b, 0)
 	}
 	t.coder.Known, t.coder.Short, t.coder.Stamp = value, true, t.baseline
-	t.encoded = t.coder.AppendState(t.appendDeadline(b, s.Deadline()), s)
+	t.encoded = t.coder.AppendState(t.appendDeadline(b, s.Due()), s)
 	return t.encoded, exists
 }
 
@@ -325,7 +325,7 @@ func (t *states) note(row int, before, after record.State) {
 	if t.changedRow = row; before.IsZero() {
 		t.changedRow = -1
 	}
-	t.deadlines.note(row, before.Deadline(), after.Deadline())
+	t.deadlines.note(row, before.Due(), after.Due())
 	if after.Forked() {
 		t.suspects.add(row)
 	}

@@ -1,82 +1,141 @@
 package store
 
 import (
-	"cmp"
-
+	"atoll/internal/data/collection"
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
-// tidying is a Tidier's notes on one collection.
+// tidying is a Tidier's notes on the hidden rows of one collection. A store that has never had one takes none.
 type tidying struct {
-	done  bool          // its rows need no other look, while the floor and the Tidier's attempt stay the same
-	under *record.Floor // at that look
 	by    *attempt
-	// awaited hid rows that another island may yet want. Once it is in the floor, none can, and it is settled.
-	// Both are void once a merge has brought rows back.
-	awaited, settled *record.Head
+	queue [record.Types]collection.Index // the rows that it has yet to look at
+	// waiting has the others by the lives that may bring them back. So a life that an absent node holds costs no further look.
+	waiting []waitingRows
+	done    bool // the queue is empty, and all the ops on its rows have taken effect
 }
 
-func (t *tidying) reopen() { t.done = false }
+type waitingRows struct {
+	birth frontier.Dot
+	terms record.Digest // of its life, at that look
+	kind  record.Type
+	names collection.Index
+}
 
 // An attempt lasts until one of its ops fails. It has a size, so that each has an address of its own.
 type attempt struct{ _ byte }
 
-// A Tidier goes round a store for the rows that their heads hide. Its zero value is ready. A store may have only one at a time.
-type Tidier struct {
-	attempt  *attempt
-	failed   bool
-	patient  bool
-	untidied uint64 // the store's, when the round began
-	under    *record.Floor
-
-	inRound bool
-	key     string // where the round goes on
-	entered bool   // that key, and then these say where
-	kind    record.Type
-	name    string
-
-	stream string // where NextStreams goes on
+func (t *tidying) bytes() (size int64) {
+	for i := range t.queue {
+		size += t.queue[i].Bytes()
+	}
+	for i := range t.waiting {
+		size += t.waiting[i].names.Bytes()
+	}
+	return size
 }
 
-// Next gives the next ops that a host should run. It takes a bounded time, so there may be more even if it gives none.
-// It begins another round only if told to, since that would find the rows again whose ops have yet to run.
+func (t *tidying) enqueue(kind record.Type, name []byte) {
+	if t.done = false; t.by != nil {
+		t.queue[kind].Add(name)
+	}
+}
+
+// hide takes all of an index. That takes time only for the smaller of it and the hidden rows.
+func (x *extras) hide(kind record.Type, shown *collection.Index) {
+	if x.done = false; x.by != nil {
+		x.queue[kind].Take(shown.Clone())
+	}
+	x.hidden[kind].Take(shown)
+}
+
+// wake puts the rows back in the queue whose lives a head has changed or dropped.
+func (t *tidying) wake(head *record.Head) {
+	still := t.waiting[:0]
+	for i := range t.waiting {
+		if w := &t.waiting[i]; head.Terms(w.birth) == w.terms {
+			still = append(still, *w)
+		} else {
+			t.queue[w.kind].Take(&w.names)
+			t.done = false
+		}
+	}
+	clear(t.waiting[len(still):])
+	t.waiting = still
+}
+
+func (t *tidying) wait(head *record.Head, birth frontier.Dot, kind record.Type, name []byte) {
+	for i := range t.waiting {
+		if t.waiting[i].birth == birth {
+			t.waiting[i].names.Add(name)
+			return
+		}
+	}
+	t.waiting = append(t.waiting, waitingRows{birth: birth, terms: head.Terms(birth), kind: kind})
+	t.waiting[len(t.waiting)-1].names.Add(name)
+}
+
+// A Tidier goes round a store for its host's chores. They decide nothing: they archive what has lost, remove what is done with,
+// and drop the lives that nobody can bring back. Its zero value is ready. A store may have only one at a time.
+type Tidier struct {
+	attempt *attempt
+	failed  bool
+	inRound bool
+	key     string   // where the round goes on
+	sentFor *members // the last for which the round has given ops
+
+	stream string // where NextStreams goes on
+
+	row     int            // where NextLives goes on
+	holders record.Holders // at its last call
+	looked  bool
+}
+
+// Next gives the next ops on hidden rows. It takes a bounded time, so there may be more even if it gives none.
+// It begins another round only if told that all the ops of the last have ended.
 func (w *Tidier) Next(s *Store, most int, mayBegin bool) (ops []record.Op) {
 	s.mu.lock()
 	defer s.mu.unlock()
-	c, floor := &s.collections, s.Floor()
 	if !w.inRound {
 		if w.failed && mayBegin {
 			w.attempt, w.failed = nil, false
 			return nil // which makes a pause
 		}
-		if !mayBegin || w.attempt != nil && w.untidied == c.untidied && w.under == floor {
+		if !mayBegin {
 			return nil
 		}
-		*w = Tidier{attempt: cmp.Or(w.attempt, new(attempt)), untidied: c.untidied, under: floor, stream: w.stream, patient: w.patient}
+		if w.key, w.sentFor = "", nil; w.attempt == nil {
+			w.attempt = new(attempt)
+		}
 	}
-	turn := tidyTurn{store: s, left: most}
+	c, turn := &s.collections, tidyTurn{store: s, left: most}
+	var done []*members
 	w.inRound = false
 	c.untidy.Ascend(w.key, func(key string) bool {
-		w.entered, w.key = w.entered && key == w.key, key
-		w.inRound = turn.left <= 0 || !w.visit(c.byKey[key], &turn)
+		w.key = key
+		if w.inRound = turn.left <= 0; !w.inRound {
+			m := c.byKey[key]
+			c.bytes -= m.bytes()
+			if w.inRound = !w.visit(m, &turn); m.done {
+				done = append(done, m)
+			}
+			c.bytes += m.bytes()
+		}
 		return !w.inRound
 	})
+	for _, m := range done {
+		c.setUntidy(m, false)
+	}
 	return turn.ops
-}
-
-// Expect says whether another island may yet bring writes. One may replace a head that has lost, and win with its rows.
-// So those are not ended meanwhile, or the order of the meetings would decide. They are listed as conflicts all the same.
-func (w *Tidier) Expect(more bool) {
-	w.failed, w.patient = w.failed || w.patient && !more, more
 }
 
 // InRound reports whether Next has stopped short of the end.
 func (w *Tidier) InRound() bool { return w.inRound }
 
-// Failed says that an op has not taken effect.
+// Failed says that an op of Next has not taken effect.
 func (w *Tidier) Failed() { w.failed = true }
 
-// Untidy reports whether a Tidier may have work. It takes no lock.
+// Untidy reports whether Next may have work. It takes no lock.
 func (s *Store) Untidy() bool { return s.collections.anyUntidy.Load() }
 
 type tidyTurn struct {
@@ -92,43 +151,43 @@ func (t *tidyTurn) add(op record.Op) {
 
 // visit reports whether it has come to the end of a collection.
 func (w *Tidier) visit(m *members, turn *tidyTurn) bool {
-	s, key := turn.store, []byte(m.key)
-	if turn.left--; !w.entered {
-		floor := s.Floor()
-		if m.done && m.under == floor && m.by == w.attempt {
-			return true
-		}
-		m.done, m.under, m.by = true, floor, w.attempt
-		w.entered, w.kind, w.name, m.settled = true, 0, "", nil
-		if m.awaited != nil && m.awaited.Within(floor.Records) {
-			m.settled, m.awaited = m.awaited, nil
-		}
-		if m.head.Within(floor.Records) {
-			m.settled = new(m.head)
-		}
-		if m.hollow() {
-			turn.add(record.Op{Kind: record.Tidy, Key: key})
+	if turn.left--; m.by != w.attempt {
+		m.by, m.waiting = w.attempt, nil
+		for t := range m.queue {
+			m.queue[t] = *m.hidden[t].Clone()
 		}
 	}
-	head := m.head
-	contested := head.Contested || s.history.mayList(key)
-	for ; w.kind < record.Types; w.kind, w.name = w.kind+1, "" {
-		for name := range m.hidden[w.kind].From(w.name) {
-			if w.name = name; turn.left <= 0 {
+	for t := range record.Types {
+		for queue := &m.queue[t]; queue.Len() > 0; {
+			if turn.left <= 0 {
 				return false
 			}
-			row := record.AppendRowKey(nil, w.kind, key, name)
-			state := s.states.lend(&turn.loan, row)
-			turn.left -= 1 + state.Size()/1024
-			// A shelf is listed only once it is archived, and such a count has no lasting version before.
-			head.Contested = contested && (!w.patient || w.kind == record.TypeShelf || state.CountsFromNothing())
-			if !head.Awaits(w.kind, state) && !head.OnlyRepeats(w.kind, state) || m.settled != nil && m.settled.Hides(w.kind, state) {
-				turn.add(head.TidyOp(row))
-			} else if m.awaited == nil {
-				m.awaited = new(m.head)
+			var name []byte
+			for first := range queue.From("") {
+				name = []byte(first)
+				break
+			}
+			if queue.Remove(name); turn.lookAtRow(m, t, name) {
+				w.sentFor = m
 			}
 		}
 	}
-	w.entered = false
+	m.done = w.sentFor != m
 	return true
+}
+
+// lookAtRow reports whether it has added an op.
+func (t *tidyTurn) lookAtRow(m *members, kind record.Type, name []byte) bool {
+	row := record.AppendRowKey(nil, kind, []byte(m.key), name)
+	state := t.store.states.lend(&t.loan, row)
+	t.left -= 1 + state.Size()/1024
+	v := m.head.Judge(kind, state, nil)
+	for _, birth := range v.Waits {
+		m.wait(&m.head, birth, kind, name)
+	}
+	needed := v.Done || v.Hides && len(m.head.Lost(kind, state)) > 0
+	if needed {
+		t.add(record.Op{Kind: record.Tidy, Key: row})
+	}
+	return needed
 }

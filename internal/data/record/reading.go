@@ -9,7 +9,7 @@ import (
 // A Reading is an encoded state that starts with what a read of it gives. So a cache
 // can answer from it, and remember it, without decoding the state:
 //
-//	value length + 1 (0 if none), value, when it is due, origins, state
+//	value length + 1 (0 if none), value, when it is due, if ever how much later its deadline is, origins, state
 //
 // The state refers to the value, and does not repeat it. Other bytes may follow.
 type Reading []byte
@@ -33,7 +33,11 @@ func (m *ReadingMaker) Of(s State) Reading {
 	c.Stamp, c.Known = 0, value
 	m.state = c.AppendState(m.state[:0], s)
 	c.Known = nil
-	m.reading = append(c.Origins.Append(wire.AppendInt(b, s.Due())), m.state...)
+	due := s.Due()
+	if b = wire.AppendInt(b, due); due != 0 {
+		b = wire.AppendInt(b, s.Deadline()-due)
+	}
+	m.reading = append(c.Origins.Append(b), m.state...)
 	return m.reading
 }
 
@@ -44,16 +48,19 @@ func appendShown(b, value []byte) []byte {
 	return append(wire.AppendUint(b, uint64(len(value))+1), value...)
 }
 
-// Value is that of the state, with its Due. It points into g.
-func (g Reading) Value() (value []byte, exists bool, due int64) {
+// Value is that of the state, with its Deadline and Due. It points into g.
+func (g Reading) Value() (value []byte, exists bool, deadline, due int64) {
 	return readShown(wire.NewReader(g))
 }
 
-func readShown(r *wire.Reader) (value []byte, exists bool, due int64) {
+func readShown(r *wire.Reader) (value []byte, exists bool, deadline, due int64) {
 	if n := r.Uint(); n > 0 {
 		value, exists = r.Take(int(n-1)), true
 	}
-	return value, exists, r.Int()
+	if due = r.Int(); due != 0 {
+		deadline = due + r.Int()
+	}
+	return value, exists, deadline, due
 }
 
 // Type is that of the state, which has this value.
@@ -67,7 +74,7 @@ func (g Reading) Type(value []byte) Type {
 // State shares no memory with g.
 func (g Reading) State() State {
 	r := wire.NewReader(bytes.Clone(g))
-	value, _, _ := readShown(r)
+	value, _, _, _ := readShown(r)
 	c := Coder{Known: value, Origins: ReadTable(r)}
 	c.Reserve()
 	return c.ReadState(r)

@@ -79,7 +79,7 @@ func (r *Read) answer(res *result) Answer {
 			info.Shares = reading.State().UnitsBySite()
 			info.Version = res.under.Version(reading.State())
 		}
-		if info.Value, info.Exists, info.Deadline = reading.Value(); info.Exists {
+		if info.Value, info.Exists, info.Deadline, _ = reading.Value(); info.Exists {
 			info.Type, values = reading.Type(info.Value), append(values, info.Value...)
 			info.Value = slices.Clip(values[len(values)-len(info.Value):])
 		}

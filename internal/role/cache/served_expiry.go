@@ -22,7 +22,7 @@ func (f *Front) endServedFirst(now time.Duration, j *job, res *result) bool {
 		}
 	}
 	for i, reading := range res.readings.all {
-		if _, _, due := reading.Value(); due != 0 {
+		if _, _, _, due := reading.Value(); due != 0 {
 			check(j.keys[i], reading.State())
 		}
 	}

@@ -159,7 +159,7 @@ func (f *Front) noteTrace(res *result, key []byte, t trace) {
 
 // liveIn is the records whose rows a key shows.
 func liveIn(r record.Reading) frontier.Frontier {
-	if value, exists, _ := r.Value(); exists && !record.MayBeHead(value) {
+	if value, exists, _, _ := r.Value(); exists && !record.MayBeHead(value) {
 		return nil
 	}
 	return r.State().Live()

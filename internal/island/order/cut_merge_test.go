@@ -114,3 +114,40 @@ func TestAnUnseenMemberOutlastsADelBesideItsOwnSitesRenewal(t *testing.T) {
 		}
 	}
 }
+
+// The first member has come ahead of its record, and the second has not come.
+func TestADelInACutMergeTakesJustTheMembersThatItShowed(t *testing.T) {
+	for _, last := range []string{"b reads", "b EXPIRE 999", "b put T h; b remove T h"} {
+		for _, kind := range []record.Type{record.TypeSet, record.TypeSortedSet} {
+			for _, byParcel := range []bool{false, true} {
+				typed := func(story string) string { return strings.ReplaceAll(story, " T", " "+kind.String()) }
+				x, _ := tell(strings.Split(typed("a parts; b parts; b put T 1; b put T 2; a put T 4; a glimpses b"), ";"))
+				a, row := x.sites["a"], record.AppendRowKey(nil, kind, mergedKey, "1")
+				if ahead := x.sites["b"].store.State(row).Clone(); byParcel {
+					a.store.Join([]record.Entry{{Key: row, State: ahead}})
+				} else {
+					a.doSteps([]step{{op: record.Op{Kind: record.Read, Key: row}, carries: true, carried: ahead}})
+				}
+				before, _ := a.shown()
+				x.goOn(typed("a put T 8; b glimpses a; " + last + "; a DEL"))
+				deleted, _ := a.shown()
+				x.goOn("a meets b; a reads; a tidies")
+				if after, _ := a.shown(); before != 1+4 || deleted != 0 || after&15 != 2 || a.conflicts() != 0 {
+					t.Errorf("with %s, the %v shows %b, then %b, and after the merge %b, with the conflicts %b", last, kind, before, deleted, after, a.conflicts())
+				}
+			}
+		}
+	}
+}
+
+func TestAnExpiryInACutMergeMakesNoConflictOfTheMembersToCome(t *testing.T) {
+	const cut = "a put T f; a EXPIRE 99; b meets a; b put T g; a glimpses b; "
+	for _, kind := range []string{" hash", " set", " zset", " stream"} {
+		for story, want := range map[string]writeSet{"b EXPIRE 999; a waits 99; a reads": 1 + 2, "a waits 99; a reads": 0} {
+			x, problem := tellToTheHeal(strings.Split(strings.ReplaceAll(cut+story, " T", kind), ";"))
+			if shown, _ := x.sites["a"].shown(); problem != "" || shown != want || x.sites["a"].listed != 0 {
+				t.Errorf("after %s the%s shows %d and lists %d; %s", story, kind, shown, x.sites["a"].listed, problem)
+			}
+		}
+	}
+}

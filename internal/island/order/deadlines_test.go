@@ -78,17 +78,19 @@ func TestOpenARenewalAfterAScriptBeatsAnotherAppsDeleteThroughItsNode(t *testing
 	t.Log("expected failure: the later DEL has lost")
 }
 
-// An expected failure: see journal/bugs/uncertain-del-beat-a-field-of-a-remade-hash.md.
-func TestOpenAFieldSetAfterADoubtOutlastsAnotherAppsLaterDelete(t *testing.T) {
-	got := newPairs(t, "HSET k a 1").play("DEL k", "HSET k b 2", byNode, func(p *pairs, saver order.Site, first []record.Op) order.Site {
-		other := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first)
-		for i, command := range []string{"HSET k c 3", "DEL k", "HSET k d 4"} {
-			other.Run(secondAt+3000+int64(i), otherNode, opsOf(t, command))
-		}
-		return p.merge(saver, other)
-	})
-	if got.String() != `map[k hash "b":"2" 1 k hash "d":"4" 1]` {
-		t.Fatalf("got %v, which is not the expected failure", got)
+func TestAFieldSetAfterADoubtLosesToAnotherAppsLaterDelete(t *testing.T) {
+	for first, others := range map[string][]string{"DEL k": {"HSET k c 3", "DEL k", "HSET k d 4"}, "HSET k c 3": {"DEL k", "HSET k d 4"}} {
+		newPairs(t, "HSET k a 1").play(first, "HSET k b 2", byNode, func(p *pairs, saver order.Site, late []record.Op) order.Site {
+			other := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), late)
+			for i, command := range others {
+				other.Run(secondAt+3000+int64(i), otherNode, opsOf(t, command))
+			}
+			merged := p.merge(saver, other)
+			got, lost := factsOf(merged), merged.Store().Inspect([]byte("k")).Conflicts
+			if got.String() != `map[k hash "d":"4" 1]` || len(lost) != 1 || string(lost[0].Value) != "2" {
+				t.Errorf("after an uncertain %s: got %v, and the conflicts %v", first, got, lost)
+			}
+			return merged
+		})
 	}
-	t.Log("expected failure: b should be a conflict")
 }

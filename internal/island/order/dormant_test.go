@@ -209,15 +209,6 @@ func TestNoCountWakesWithoutARenewal(t *testing.T) {
 	}
 }
 
-// Site b renews nothing, but a has not shortened the very deadline that b has.
-func TestOpenAnEditPassesForARenewalAfterTwoChangesOfDeadline(t *testing.T) {
-	const story = "a parts; b add hash f; b EXPIRE 99; a meets b; a EXPIRE 999; a EXPIRE 3; a waits 9; a add hash f; b add hash f; a meets b"
-	x, problem := tell(strings.Split(story, ";"))
-	if shown, _ := x.sites["a"].shown(); problem != "" || shown != 1+2+4 {
-		t.Errorf("it shows %d; %s: if it shows 2, %s", shown, problem, ifMended)
-	}
-}
-
 // Site c takes over from a between the expiry and the new count.
 func TestOpenAnIdleRenewedCounterLosesToANewHostsCount(t *testing.T) {
 	const story = "a put string; a EXPIRE 99; a waits 9; a settles; b PERSIST; a waits 99; a reads; c meets a; c parts; c add string; c meets b"

@@ -1,9 +1,12 @@
 package order
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+
+	"atoll/internal/data/record"
 )
 
 // Three sites meet, and tidy in between. The first two know that the third is away, or have forgotten it, or have never heard of it.
@@ -60,38 +63,18 @@ func TestTheOrderOfMeetingsDecidesNoMembersLoss(t *testing.T) {
 	}
 }
 
-// A head loses, and the write that has replaced it wins. Two sites that miss no other archive its members meanwhile.
-var undoneLosses = map[string]struct{ want, orElse writeSet }{
-	"c put stream; b settles; b put stream; a DEL?; c put stream":    {2 + 4, 4},
-	"b put stream; a put zset f; b DEL; c meets b; b put zset g":     {2 + 4, 4},
-	"a put set h; b put stream; c put set g; c meets a; c put set h": {8 + 4 + 1, 8 + 4},
-}
-
-func TestMembersThatHaveLostWaitForASiteThatIsAway(t *testing.T) {
-	for story, c := range undoneLosses {
-		if got := inEveryOrder(t, story, thirdAway); !slices.Equal(got, []writeSet{c.want}) {
-			t.Errorf("%s gives %v, want %d", story, got, c.want)
-		}
-	}
-}
-
-func TestOpenTheOrderOfMeetingsWithAnUnknownSiteDecidesWhichMembersLose(t *testing.T) {
-	for story, c := range undoneLosses {
-		if got := inEveryOrder(t, story, thirdUnknown); !slices.Equal(got, []writeSet{c.orElse, c.want}) {
-			t.Errorf("%s gives %v: if that is one result, %s", story, got, ifMended)
-		}
-	}
-}
-
-// Two sites that meet must end a key that is overdue or has no member between them, since apps may read it. They archive a lost count from nothing too.
-func TestOpenAKeyThatEndsBetweenTwoMeetingsKeepsOtherMembers(t *testing.T) {
-	for story, want := range map[string][]writeSet{
-		"a add zset h; b put stream; c put zset g; c meets a; c put zset f":                                                                           {12, 13},
-		"b put hash g; c put hash g; a meets c; a DEL; c remove hash g":                                                                               {0, 1},
-		"a put zset f; b put zset f; a meets b; b EXPIRE 15; b meets a; a add zset g; c meets b; b add zset g; a waits 20; a reads; b reads; c reads": {0, 14},
+// The first two to meet find that a member has lost, or that the key is overdue or has no member. The third then brings a write that bears on that.
+func TestWhatTwoSitesFindBetweenThemDecidesNothing(t *testing.T) {
+	for story, want := range map[string]writeSet{
+		"c put stream; b settles; b put stream; a DEL?; c put stream":                                                                                 2 + 4,
+		"b put stream; a put zset f; b DEL; c meets b; b put zset g":                                                                                  2 + 4,
+		"a put set h; b put stream; c put set g; c meets a; c put set h":                                                                              8 + 4,
+		"a add zset h; b put stream; c put zset g; c meets a; c put zset f":                                                                           8 + 4,
+		"b put hash g; c put hash g; a meets c; a DEL; c remove hash g":                                                                               0,
+		"a put zset f; b put zset f; a meets b; b EXPIRE 15; b meets a; a add zset g; c meets b; b add zset g; a waits 20; a reads; b reads; c reads": 0,
 	} {
-		if got := inEveryOrder(t, story, thirdAway); !slices.Equal(got, want) {
-			t.Errorf("%s gives %v: if that is one result, %s", story, got, ifMended)
+		if got := inEveryOrder(t, story, thirdAway, thirdUnknown); !slices.Equal(got, []writeSet{want}) {
+			t.Errorf("%s gives %v, want %d", story, got, want)
 		}
 	}
 }
@@ -101,6 +84,28 @@ func TestAMemberThatHadExpiredIsNoRivalOfOneThatIsDeleted(t *testing.T) {
 	for _, story := range []string{"b put hash f; " + expires, expires + "b put hash f; ", "a put zset f; b put zset f; " + expiresAtA} {
 		if x, problem := tell(strings.Split(story+"a meets b; a tidies; a DEL; a tidies", ";")); problem != "" || x.sites["a"].listed != 0 {
 			t.Errorf("%s lists %d; %s", story, x.sites["a"].listed, problem)
+		}
+	}
+}
+
+func TestTheOrderOfMeetingsDecidesNoMemberAndNoDeadline(t *testing.T) {
+	t.Parallel()
+	for seed, found := uint64(0), 0; seed < *histories/10 && found < 5; seed++ {
+		steps := slices.DeleteFunc(randomTale(seed)[:20], func(step string) bool { return strings.HasSuffix(step, "settles") || strings.HasSuffix(step, "frees") })
+		story, ends := strings.Join(steps, "; "), map[string]bool{}
+		for _, order := range []string{"abc", "acb", "bac", "bca", "cab", "cba"} {
+			meetings := strings.NewReplacer("X", order[:1], "Y", order[1:2], "Z", order[2:]).Replace(thirdUnknown + "; X reads; X tidies")
+			x, _ := tell(strings.Split(story+meetings, ";"))
+			if s := x.sites[order[:1]]; s.store.State(mergedKey).Type() != record.TypeString {
+				shown, _ := s.shown()
+				ends[fmt.Sprint(shown, " until ", s.store.State(mergedKey).Deadline())] = true
+			} else {
+				ends["no collection"] = true
+			}
+		}
+		if len(ends) > 1 {
+			t.Errorf("%s ends as %v", story, ends)
+			found++
 		}
 	}
 }

@@ -27,6 +27,10 @@ func (h *Head) Rejoined(row, next State, e *Edit, open *Op, dot frontier.Dot) (_
 	}
 	kept, hidden := h.tidied(e.Type, row, Write{Dot: e.Follows, Stamp: next.Stamp()})
 	kept = slices.DeleteFunc(kept, func(a Sibling) bool { return h.fateOf(&a) == rival })
+	if len(hidden) > 0 { // what the row still lists would be archived again by each write
+		listed := among(h.Lost(e.Type, State{row.context, kept}))
+		hidden = slices.DeleteFunc(hidden, func(a Sibling) bool { return listed(a.Dot) })
+	}
 	for i := len(kept) - 1; i >= 0; i-- {
 		a := &kept[i]
 		if e.Room -= a.Size(); e.Room < 0 && a.Size() > smallCell {

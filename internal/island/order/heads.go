@@ -39,10 +39,10 @@ func (s *sequencer) noteReadsOfPart(st *step, state record.State) {
 // withMembers first logs which lives have a member, if a merge has left the head wrong about that.
 func (s *sequencer) withMembers(st *step, state record.State) record.State {
 	key, head := st.op.Key, state.Head()
-	if s.livingHead = head; s.isChore() || head.Candidates() == 0 || head.Sure && s.unheld(key, &head) == nil {
+	if s.livingHead = head; head.Candidates() == 0 || head.Sure && !st.op.IsChore() && s.unheld(key, &head) == nil {
 		return state
 	}
-	if !Blind(st.op) && mindsVacancy(&st.op, &head) {
+	if !Blind(st.op) && !s.isChore() && mindsVacancy(&st.op, &head) {
 		s.settleVacancy(st, state, &head)
 	}
 	if s.livingHead = s.byRows(key, &head); !head.Agrees(s.livingHead.Births()) {
@@ -53,6 +53,7 @@ func (s *sequencer) withMembers(st *step, state record.State) record.State {
 }
 
 // byRows is a head that shows the lives which have a member here. In a merge, those that may yet get one count too.
+// So they do for a chore in a split, since its word will go to the island that has their rows.
 func (s *sequencer) byRows(key []byte, head *record.Head) (shown record.Head) {
 	if head.Exists && head.Candidates() == 1 && s.hasManyMembers(key, head) {
 		shown = *head
@@ -60,7 +61,7 @@ func (s *sequencer) byRows(key []byte, head *record.Head) (shown record.Head) {
 		return shown
 	}
 	w, births := s.wholeness(key, head), s.draftOf(key, head).Lives()
-	if w == merging {
+	if w == merging || w == parted && s.isChore() {
 		births = append(births, head.Births()...)
 	}
 	shown = head.Showing(births)
@@ -146,19 +147,15 @@ func (s *sequencer) tidyHead(st *step) record.Result {
 	if s.state(st).Type() == record.TypeStream && len(drops) == 0 && s.tendStream(st).Status == record.Applied {
 		return record.Result{}
 	}
+	first := s.builder.Next().Seq
 	state := s.living(st).Clone()
 	if !state.HasHead() {
 		s.add(key, state, nil)
 		return record.Result{}
 	}
-	head := s.livingHead
-	shown := s.byRows(key, &head)
-	if s.wholeness(key, &head) != whole { // the rows that are away may have members, and the head's word goes to their island too
-		shown = head.Showing(append(shown.Births(), head.Births()...))
-		shown.Sure = false
-	}
+	shown := &s.livingHead
 	next, ok := shown.Tended(state, drops, s.builder.Next())
-	if s.add(key, next, nil); !ok && (!shown.Sure || len(drops) > 0) {
+	if s.add(key, next, nil); !ok && s.builder.Next().Seq == first+1 && (!shown.Sure || len(drops) > 0) {
 		return record.Result{Status: record.Skipped}
 	}
 	return record.Result{}

@@ -55,7 +55,7 @@ func (s Site) Run(now int64, node record.Writer, ops []record.Op) bool {
 func (s Site) Tidy(now int64) {
 	for range 2 {
 		streams, _ := new(store.Tidier).NextStreams(s.Store(), 100)
-		if ops := append(streams, new(store.Tidier).Next(s.Store(), 100, true)...); len(ops) > 0 {
+		if ops := append(streams, s.site.chores(new(record.Holders))...); len(ops) > 0 {
 			s.Run(now, 0, ops)
 		}
 	}

@@ -33,7 +33,7 @@ func play(story string) *site {
 	return sites["a"]
 }
 
-func (s *site) tidyRows() { s.do(new(store.Tidier).Next(s.store, 100, true)...) }
+func (s *site) tidyRows() { s.doAny(s.chores(new(record.Holders))) }
 
 func (s *site) losers(snapshot uint64) string {
 	i := s.store.BeginInspection(mergedKey, store.Part{Snapshot: snapshot})

@@ -62,7 +62,6 @@ func (s *step) read(r *wire.Reader) {
 	head := r.Uint()
 	if s.session, s.carries = uint32(head>>sessionShift), head&stepCarries != 0; s.carries {
 		s.carried = record.ReadState(r)
-		s.carried.CheckRead(s.op.Key, r)
 	}
 	if head&stepFollows != 0 {
 		s.follows = frontier.Read(r)

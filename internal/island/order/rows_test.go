@@ -138,7 +138,7 @@ func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 				s.merge(sites[r.IntN(3)])
 				members = contents(t, s.store)
 			case 2:
-				if ops := new(store.Tidier).Next(s.store, 100, true); ops != nil {
+				if ops := s.chores(new(record.Holders)); ops != nil {
 					listed := s.losers(0)
 					if batches = append(batches, s.do(ops...)); s.losers(0) != listed && !record.Due(before.Deadline(), stamp) {
 						t.Fatalf("seed %d, step %d: archiving has changed the conflicts from %q to %q", seed, n, listed, s.losers(0))

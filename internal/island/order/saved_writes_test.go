@@ -44,7 +44,8 @@ type toldDeadline struct {
 type teller struct {
 	*site
 	heardOf       map[*toldDeadline]bool
-	knows, listed writeSet // listed has what was a conflict after the last step
+	heard         map[*site]frontier.Frontier // what each held when this one last had all its writes
+	knows, listed writeSet                    // listed has what was a conflict after the last step
 }
 
 // tell returns what has gone wrong, or "".
@@ -54,6 +55,9 @@ func tell(steps []string) (_ *tale, problem string) {
 	for i, name := range names {
 		x.sites[name] = &teller{site: newSite(frontier.Origin(1+i), &x.now), heardOf: map[*toldDeadline]bool{}}
 		x.sites[name].Lacks = x.sites[name].lacks
+		x.sites[name].Gone = func(births []frontier.Dot, notice frontier.Dot) bool {
+			return x.holders(x.sites[name]).HoldOfString(births, notice) == record.NotHeld
+		}
 	}
 	for _, step := range steps {
 		words := strings.Fields(step)
@@ -78,6 +82,7 @@ func (x *tale) run(words []string) {
 		_ = x.sites[last].store.ExportNotes(s.held, s.store.Import) // nothing is on a disk
 		s.merge(x.sites[last].site)
 		s.store.Holds(s.held)
+		s.hear(x.sites[last])
 		s.doAny(s.store.Orphans(1 << 20))
 		s.knows |= x.sites[last].knows
 		maps.Copy(s.heardOf, x.sites[last].heardOf)
@@ -90,18 +95,9 @@ func (x *tale) run(words []string) {
 		s.tend()
 	case "waits":
 		x.now += number
-	case "reads":
-	case "parts": // it misses a node
-		at := uint64(x.now)
-		s.Parting = func() uint64 { return at }
-	case "packs": // a file
-		s.doAny([]record.Op{record.CarriedOutOp()})
+	case "reads", "parts", "rejoins", "packs": // no rule depends on which nodes a site misses, or on its files
 	case "tidies":
-		var tidier store.Tidier
-		tidier.Expect(s.Parting != nil)
-		s.doAny(tidier.Next(s.store, 100, true))
-	case "rejoins":
-		s.Parting = nil
+		s.doAny(s.chores(x.holders(s)))
 	case "frees":
 		keys, _, _ := s.store.Freeable(0, 100)
 		for _, key := range keys {
@@ -142,6 +138,34 @@ func (x *tale) run(words []string) {
 		kind, _ := record.TypeNamed(words[2])
 		x.write(s, words[1], toldWrite{kind: kind, member: last})
 	}
+}
+
+// hear follows a whole merge.
+func (s *teller) hear(from *teller) {
+	if s.heard == nil {
+		s.heard = map[*site]frontier.Frontier{}
+	}
+	for other, held := range from.heard {
+		s.heard[other] = s.heard[other].Union(held)
+	}
+	s.heard[from.site] = s.heard[from.site].Union(from.held)
+}
+
+// holders lets a life go once every other site has been heard with its notice.
+func (x *tale) holders(s *teller) *record.Holders {
+	holders := &record.Holders{Here: s.held}
+	for _, other := range x.sites {
+		if other != s {
+			holders.Here = holders.Here.Intersect(s.heard[other.site])
+		}
+	}
+	return holders
+}
+
+// chores gives a round of those on rows, and then those on heads.
+func (s *site) chores(holders *record.Holders) []record.Op {
+	var tidier store.Tidier
+	return append(tidier.Next(s.store, 100, true), tidier.NextLives(s.store, 100, holders, s.held)...)
 }
 
 // endIfDue runs at the time of the next command.

@@ -83,7 +83,6 @@ func TestAWriteOverMuchExpiredDataRunsAndKeepsItForARenewal(t *testing.T) {
 			write = append(write, record.Op{Key: row, Value: []byte("v")})
 		}
 		b.merge(a)
-		a.Parting = func() uint64 { return 1 }
 		b.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1e6})
 		a.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
 		largest := a.doInBatches(write...)

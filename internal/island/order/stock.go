@@ -67,8 +67,7 @@ func (s *sequencer) runOnStock(st *step) record.Result {
 	if st.op.Kind == record.Take && st.want == nil { // its ID has expired since hasGrants took it for a repeat
 		return record.Result{Status: record.Ungranted}
 	}
-	state, _ := s.replaceable(st)
-	state = state.Clone()
+	state := s.living(st).Clone()
 	ledger, result := s.Stocks.Run(&st.op, st.writer, state, st.want)
 	if result.Status != record.Applied {
 		s.add(st.op.Key, state, nil)

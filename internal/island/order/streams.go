@@ -132,7 +132,7 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	rows.PutAs, rows.SetBy = put, func(name string) frontier.Dot { return v.Row(name).SetBy() }
 	rows.LastExpired = func() string {
 		name := s.store.LastRow(key, record.TypeStream, stream.PastEntries) // the store may have yet to hear of the expiry
-		if name == "" || len(head.Expired(record.TypeStream, v.Row(name), record.Write{})) == 0 {
+		if name == "" || len(head.Judge(record.TypeStream, v.Row(name), nil).Waits) == 0 {
 			return ""
 		}
 		return name

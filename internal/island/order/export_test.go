@@ -20,7 +20,7 @@ func (splitMesh) Here(record.Writer) bool             { return false }
 // NewSite opens an epoch at a time, with all that some others have.
 func NewSite(origin frontier.Origin, now int64, scripts Scripts, from ...Site) Site {
 	s := newSite(origin, &now)
-	s.Scripts, s.Roll = scripts, splitMesh{}
+	s.Scripts = scripts
 	s.turns.open(now)
 	for _, other := range from {
 		s.merge(other.site)

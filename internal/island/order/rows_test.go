@@ -34,6 +34,7 @@ type site struct {
 
 func newSite(origin frontier.Origin, stamp *int64) *site {
 	s := &site{stamp: stamp, sequencer: newSequencer(&epoch.Opening{Start: frontier.Dot{Origin: origin, Seq: 1}}, store.New(), func(frontier.Frontier) frontier.Frontier { return nil })}
+	s.Roll = splitMesh{}
 	s.Torn = func(frontier.Frontier, iter.Seq2[[]byte, record.State]) bool { return false }
 	return s
 }

@@ -206,7 +206,6 @@ func TestANewCountDoesNotEndWithAnOldOneThatAMeetingShowsInPassing(t *testing.T)
 		a.do(expireSoon)
 		a.do(countKey(20))
 		b.do(countKey(1000), expireSoon)
-		a.Meeting = func() bool { return true }
 		a.meet(b)
 		b.do(endKey)
 		if a.do(op); !a.postponed() {

@@ -161,7 +161,7 @@ func (s *Sibling) gatherShares(siblings []*Sibling) {
 // owes reports whether a share counts on s. Once a counter has taken the place of a text, all that has a floor above it does.
 func (s *Sibling) owes(sh share) bool {
 	if sh.Author == 0 {
-		return s.base.branch == overText && s.tally(startOrigin, 0).count > 0
+		return s.base.branch == overText
 	}
 	return sh.Author.is(s.base.author)
 }

@@ -19,8 +19,10 @@ func (h *host) as(node record.Writer, at int64, op record.Op) {
 	h.next.Seq++
 }
 
-func claiming(open bool, claims ...record.Claim) *record.Claiming {
-	c := &record.Claiming{Open: func(record.Claim) bool { return open }}
+func stillOpen(open bool) func(record.Claim) bool { return func(record.Claim) bool { return open } }
+
+func claiming(claims ...record.Claim) *record.Claiming {
+	c := new(record.Claiming)
 	for _, claim := range claims {
 		c.New = append(c.New, record.NewClaim{Claim: claim, Enough: claim.Floor})
 	}
@@ -54,9 +56,9 @@ func TestAnAppsOwnSetNeverReplacesItsLaterIncrements(t *testing.T) {
 
 		doubted, text := rapid.Bool().Draw(t, "it was told UNCERTAIN"), rapid.Bool().Draw(t, "text")
 		own := record.Op{Value: fmt.Append(nil, number), Author: record.AuthorOf(session, appsNode)}
-		next := record.Op{Claiming: claiming(true, record.Claim{Author: own.Author, Node: appsNode, Floor: floor})}
+		next := record.Op{Claiming: claiming(record.Claim{Author: own.Author, Node: appsNode, Floor: floor})}
 		if doubted {
-			own.Author, next = 0, record.Op{Floor: floor, Claiming: claiming(true, record.Claim{Node: appsNode, Floor: floor})}
+			own.Author, next = 0, record.Op{Floor: floor, Claiming: claiming(record.Claim{Node: appsNode, Floor: floor})}
 		}
 		since := count(south, setAt+1, next) + others(south, floor)
 		if rapid.Bool().Draw(t, "the south has a new log") {
@@ -92,7 +94,7 @@ func TestAnAppsOwnSetNeverReplacesItsLaterIncrements(t *testing.T) {
 				return
 			}
 			// The merge is cut, and both sides go on. In the end no SET is left to turn up.
-			total += count(h, 2*floor, record.Op{Claiming: claiming(round == 0)})
+			total += count(h, 2*floor, record.Op{Open: stillOpen(round == 0)})
 			if round == 0 {
 				total += count(south, 2*floor, next)
 			}
@@ -106,7 +108,7 @@ func TestClaimsAreBoundedAndGoOnceTheyAreSettled(t *testing.T) {
 	var sizes []int
 	for session := range uint64(400) {
 		plain.as(1, 100, record.Op{Kind: record.Incr, Delta: 1})
-		c := claiming(true, record.Claim{Author: record.AuthorOf(session+1, 1), Node: 1, Floor: 100})
+		c := claiming(record.Claim{Author: record.AuthorOf(session+1, 1), Node: 1, Floor: 100})
 		c.New[0].Routine = session < 100
 		claimed.as(1, 100, record.Op{Kind: record.Incr, Delta: 1, Claiming: c})
 		sizes = append(sizes, claimed.state.Size())
@@ -115,7 +117,7 @@ func TestClaimsAreBoundedAndGoOnceTheyAreSettled(t *testing.T) {
 		t.Errorf("the counter's sizes were %v", sizes)
 	}
 	plain.as(1, 100, record.Op{Kind: record.Incr})
-	if claimed.as(1, 100, record.Op{Kind: record.Incr, Claiming: claiming(false)}); !same(plain.state, claimed.state) {
+	if claimed.as(1, 100, record.Op{Kind: record.Incr, Open: stillOpen(false)}); !same(plain.state, claimed.state) {
 		t.Error("settled claims have left a trace")
 	}
 }
@@ -124,7 +126,7 @@ func TestClaimsAreBoundedAndGoOnceTheyAreSettled(t *testing.T) {
 func TestIncrementsWithAFloorOutlastADeadline(t *testing.T) {
 	expire := record.Op{Kind: record.Expire, Timing: record.At, Delta: 5000}
 	end := func(h *host) {
-		h.state, _ = h.state.End(record.Clock{Now: 5000}, h.next)
+		h.state, _, _ = h.state.End(record.Clock{Now: 5000}, h.next)
 		h.next.Seq++
 	}
 	for name, goOn := range map[string]func(south *host){

@@ -1,6 +1,8 @@
 package record_test
 
 import (
+	"cmp"
+	"math"
 	"math/big"
 	"slices"
 	"strings"
@@ -26,8 +28,7 @@ func expireAt(deadline int64) record.Op { return until(persist, deadline) }
 
 // runTo ends the key's value if that is due by c.
 func (h *host) runTo(c record.Clock) {
-	if record.Due(h.state.Deadline(), c.Now) {
-		next, hidden := h.state.End(c, h.next)
+	if next, hidden, ok := h.state.End(c, h.next); ok {
 		h.state, h.archived = next, append(h.archived, hidden...)
 		h.next.Seq++
 	}
@@ -68,11 +69,11 @@ func TestDeadlinesAcrossASplit(t *testing.T) {
 		"the longest deadline wins":       {[]timedOp{{1, expireAt(minute(200))}}, []timedOp{{2, expireAt(minute(300))}, {3, expireAt(minute(100))}}, `"40"`, minute(200)},
 		"an increment keeps no old one":   {[]timedOp{{1, persist}, {2, expireAt(minute(70))}}, []timedOp{{3, incr(2)}}, `"42"`, minute(70)},
 		"new counts add":                  {[]timedOp{{20, incr(5)}}, []timedOp{{30, incr(3)}}, `"8"`, 0},
-		"they outrank the old value":      {[]timedOp{{5, persist}}, []timedOp{{30, incr(3)}}, `"3" "40"`, 0},
-		"but not a SET":                   {[]timedOp{{5, set("b")}}, []timedOp{{30, incr(3)}}, `"b" "3"`, 0},
+		"and add to a renewed value":      {[]timedOp{{5, persist}}, []timedOp{{30, incr(3)}}, `"43"`, 0},
+		"but not to a SET":                {[]timedOp{{5, set("b")}}, []timedOp{{30, incr(3)}}, `"b" "3"`, 0},
 		"a delete beats a deadline":       {[]timedOp{{5, del}}, []timedOp{{6, persist}}, `(nil) "40"`, 0},
 		"a time in the past is a delete":  {[]timedOp{{5, expireAt(1)}}, []timedOp{{6, persist}}, `(nil) "40"`, 0},
-		"the later count wins over many":  {[]timedOp{{11, incr(1)}, {11, expireAt(minute(12))}, {13, incr(1)}, {13, expireAt(minute(14))}, {15, incr(1)}}, []timedOp{{11, incr(1)}, {11, expireAt(minute(50))}, {55, incr(7)}}, `"7" "1"`, 0},
+		"the last counts of many add up":  {[]timedOp{{11, incr(1)}, {11, expireAt(minute(12))}, {13, incr(1)}, {13, expireAt(minute(14))}, {15, incr(1)}}, []timedOp{{11, incr(1)}, {11, expireAt(minute(50))}, {55, incr(7)}}, `"8"`, 0},
 		"KEEPTTL keeps its island's time": {[]timedOp{{1, expireAt(minute(90))}, {2, record.Op{Value: []byte("b"), Timing: record.KeepDeadline}}}, nil, `"b"`, minute(90)},
 	} {
 		north, south := newHost(1), newHost(2)
@@ -144,71 +145,129 @@ func baseOf(version string) string {
 	return strings.Join(parts[:min(len(parts), 3)], "-")
 }
 
-// This states the rules of deadlines on explicit sets of writes, with no timers.
+// A naiveLives states the rules of deadlines on explicit sets of writes, with no timers, tallies or marks.
+type naiveLives struct {
+	steps []recordtest.Step
+	// For each write: the writes that make up its value, and those that began or retimed its lives.
+	parts, timed [64]recordtest.Set
+}
+
+func (o *naiveLives) wrote(i int) bool {
+	return !same(o.steps[i].Before, o.steps[i].After) && o.steps[i].Op.Kind != record.End
+}
+
+func (o *naiveLives) each(s recordtest.Set) (steps []int) {
+	for i := range o.steps {
+		if s.Has(i) {
+			steps = append(steps, i)
+		}
+	}
+	return steps
+}
+
+// A naiveLife is some writes that no other has replaced, and that share a birth.
+type naiveLife struct {
+	parts, timed recordtest.Set
+	deadline     int64
+}
+
+// onTop gives the lives on the base of a state that has some writes, whether or not they have ended.
+func (o *naiveLives) onTop(known recordtest.Set, base string) (lives []naiveLife) {
+	for _, i := range o.each(known) {
+		if !o.wrote(i) || baseOf(o.steps[i].After.Version()) != base || o.parts[i] == 0 {
+			continue
+		}
+		l := naiveLife{parts: o.parts[i], timed: o.timed[i]}
+		lives = slices.DeleteFunc(lives, func(other naiveLife) bool {
+			shares := other.parts&l.parts != 0
+			if shares {
+				l.parts, l.timed = l.parts|other.parts, l.timed|other.timed
+			}
+			return shares
+		})
+		lives = append(lives, l)
+	}
+	for n := range lives {
+		l, left := &lives[n], lives[n].timed
+		for _, i := range o.each(l.timed) {
+			if o.steps[i].Op.Kind == record.Expire {
+				left &^= o.timed[i] &^ (1 << i)
+			}
+		}
+		for _, i := range o.each(left) {
+			l.deadline = max(l.deadline, cmp.Or(o.steps[i].After.Deadline(), math.MaxInt64))
+		}
+	}
+	return lives
+}
+
+func (o *naiveLives) value(parts recordtest.Set) string {
+	total, counted, value := new(big.Int), false, "(nil)"
+	for _, i := range o.each(parts) {
+		if op := o.steps[i].Op; op.Kind == record.Incr {
+			total, counted = total.Add(total, big.NewInt(op.Delta)), true
+		} else {
+			n, _ := record.ParseInt(op.Value)
+			total, value = total.Add(total, big.NewInt(n)), text(op.Value, true)
+		}
+	}
+	if counted {
+		return text(total.Append(nil, 10), true)
+	}
+	return value
+}
+
+// Time runs forward here, and each host logs what is due before it writes. Then so does a reader, at any later time.
 func TestAnyMergeMatchesTheNaiveRuleOfDeadlines(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		steps := recordtest.DrawWith(t, true)
-		wrote := func(i int) bool { return !same(steps[i].Before, steps[i].After) }
+		o := naiveLives{steps: recordtest.DrawInTime(t)}
+		running := func(known recordtest.Set, state record.State, now int64) (all naiveLife) {
+			for _, l := range o.onTop(known, baseOf(state.Version())) {
+				if l.deadline > now {
+					all = naiveLife{all.parts | l.parts, all.timed | l.timed, max(all.deadline, l.deadline)}
+				}
+			}
+			return all
+		}
+		for i, s := range o.steps {
+			shown, own := running(s.Saw, s.Before, s.Now), recordtest.Set(1)<<i
+			switch {
+			case !o.wrote(i), show(s.After) == "(nil)":
+			case s.Op.Kind == record.Set, shown.parts == 0:
+				o.parts[i], o.timed[i] = own, own
+			case s.Op.Kind == record.Incr:
+				o.parts[i], o.timed[i] = shown.parts|own, shown.timed
+			default:
+				o.parts[i], o.timed[i] = shown.parts, shown.timed|own
+			}
+		}
 		for range 10 {
-			var state record.State
-			var archived []record.Sibling
-			var known, replaced, retimed recordtest.Set
-			for _, i := range rapid.SliceOfN(rapid.IntRange(0, len(steps)-1), 1, 6).Draw(t, "records") {
-				if string(steps[i].Op.Key) == recordtest.Keys[0] {
-					state, known = record.Join(state, steps[i].After), known|steps[i].Saw|1<<i
+			h := newHost(1)
+			var known, replaced recordtest.Set
+			now := o.steps[len(o.steps)-1].Now + rapid.Int64Range(0, 5000).Draw(t, "later")
+			for _, i := range rapid.SliceOfN(rapid.IntRange(0, len(o.steps)-1), 1, 6).Draw(t, "records") {
+				if string(o.steps[i].Op.Key) == recordtest.Keys[0] {
+					h.state, known = record.Join(h.state, o.steps[i].After), known|o.steps[i].Saw|1<<i
 				}
 			}
-			base, floors := baseOf(state.Version()), false
-			var onBase, others []int
-			for i, s := range steps {
-				if !known.Has(i) || !wrote(i) {
-					continue
-				}
-				replaced, archived, floors = replaced|s.Saw, append(archived, s.Hidden...), floors || s.Op.Floor != 0
-				if baseOf(s.After.Version()) != base {
-					others = append(others, i)
-				} else if onBase = append(onBase, i); s.Op.Kind != record.Incr {
-					retimed |= s.Saw
+			h.runTo(record.Clock{Now: now})
+			want := running(known, h.state, now)
+			if got := show(h.state); got != o.value(want.parts) || h.state.Deadline() != want.deadline%math.MaxInt64 {
+				t.Fatalf("the value is %s until %d, want %s until %d", got, h.state.Deadline(), o.value(want.parts), want.deadline)
+			}
+			for _, i := range o.each(known) {
+				if h.archived = append(h.archived, o.steps[i].Hidden...); o.wrote(i) {
+					replaced |= o.steps[i].Saw
 				}
 			}
-
-			var deadlines []int64
-			want, total, counted := "(nil)", new(big.Int), false
-			for _, i := range onBase {
-				switch s := steps[i]; {
-				case retimed.Has(i), s.Op.Kind == record.Incr:
-				case s.Op.Kind == record.End:
-					deadlines = append(deadlines, s.Before.Deadline())
-				default:
-					deadlines = append(deadlines, s.After.Deadline())
-				}
-				if s := steps[i]; s.Op.Kind == record.Incr {
-					total, counted = total.Add(total, big.NewInt(s.Op.Delta)), true
-				} else if n, ok := record.ParseInt(s.Op.Value); ok && show(s.After) != "(nil)" {
-					total.SetInt64(n)
-				}
-				if !replaced.Has(i) && show(steps[i].After) != "(nil)" {
-					want = show(steps[i].After)
-				}
-			}
-			if counted && want != "(nil)" {
-				want = text(total.Append(nil, 10), true)
-			}
-			if got := show(state); got != want && (!floors || want != "(nil)" && got == "(nil)") {
-				t.Fatalf("the value is %s, want %s", got, want)
-			}
-			var longest int64
-			if want != "(nil)" && len(deadlines) > 0 && !slices.Contains(deadlines, 0) {
-				longest = slices.Max(deadlines)
-			}
-			if state.Deadline() != longest {
-				t.Fatalf("the deadline is %d, want %d of %v", state.Deadline(), longest, deadlines)
-			}
-			for _, i := range others {
-				version := steps[i].After.Version()
-				if !replaced.Has(i) && steps[i].After.Event() != record.WasExpired &&
-					!slices.ContainsFunc(state.Conflicts(archived), func(c record.Conflict) bool { return baseOf(c.Version) == baseOf(version) }) {
-					t.Fatalf("step %d has lost, and is not in the history", i)
+			for _, i := range o.each(known &^ replaced) {
+				s := o.steps[i]
+				base := baseOf(s.After.Version())
+				hasEnded := func(l naiveLife) bool { return l.parts&o.parts[i] != 0 && l.deadline <= now }
+				lasts := !record.Due(s.After.Deadline(), now) && !slices.ContainsFunc(o.onTop(known, base), hasEnded) && s.After.Event() != record.WasExpired
+				if o.wrote(i) && lasts && base != baseOf(h.state.Version()) &&
+					!slices.ContainsFunc(h.state.Conflicts(h.archived), func(c record.Conflict) bool { return baseOf(c.Version) == base }) {
+					t.Fatalf("step %d has lost, and is not in the history of %v", i, h.state)
 				}
 			}
 		}

@@ -35,7 +35,14 @@ func (s *Sibling) flooredAbove(stamp int64) (after []tally) {
 }
 
 // followsDoubt reports whether s has increments that may count on another base.
-func (s *Sibling) followsDoubt() bool { return s.floorFor(0) != 0 || len(s.shares) > 0 }
+func (s *Sibling) followsDoubt() bool { return s.highestFloor() != 0 }
+
+func (s *Sibling) highestFloor() int64 {
+	if len(s.shares) > 0 {
+		return max(s.floorFor(0), s.shares[len(s.shares)-1].Floor)
+	}
+	return s.floorFor(0)
+}
 
 // countAfterDoubts adds those of the losers' increments that came after the winner's base. For text, see claim.go.
 func (v *view) countAfterDoubts() {
@@ -49,7 +56,9 @@ func (v *view) countAfterDoubts() {
 		return
 	}
 	winner := v.winner
-	winner.gatherShares(givers)
+	if winner.gatherShares(givers); winner.life.isMarked() && winner.tally(startOrigin, 0).count == 0 {
+		return
+	}
 	for i := 0; i < len(givers) && !winner.base.isText(); i++ {
 		if after := slices.DeleteFunc(givers[i].flooredAbove(winner.base.stamp), v.hasExpired); len(after) > 0 {
 			winner.tallies = mergeTallies(winner.tallies, after)

@@ -270,7 +270,7 @@ func (o *oracle) replay(t *rapid.T, key string) (all recordtest.Set) {
 // and any other write is the value or a conflict, whatever the order of the merges.
 func TestAnyMergeOrderMatchesTheNaiveRule(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		steps := recordtest.DrawWith(t, false)
+		steps := recordtest.DrawPlain(t)
 		for _, key := range recordtest.Keys {
 			o := oracle{steps: steps, left: make([]outcome, len(steps))}
 			final := o.unreplaced(o.replay(t, key))

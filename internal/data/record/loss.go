@@ -30,15 +30,13 @@ func (s Sibling) losing(to rank, why cause) Sibling {
 }
 
 // lapsed is s as a conflict that is listed whatever its key comes to hold. A count from nothing
-// gets a branch for the life that it was in, or a history would add it to those of other lives.
+// gets a negative branch for the life that it was in, or a history would add it to those of other lives.
 func (s Sibling) lapsed(by rank, birth frontier.Dot) Sibling {
 	if !s.base.exists && len(s.tallies) > 0 {
-		s.base.branch = int64(Digest(0).withDot(birth)>>16) | leastBranchOfLife
+		s.base.branch = -1 - int64(Digest(0).withDot(birth)>>16)
 	}
 	return s.losing(by, lapsed)
 }
-
-const leastBranchOfLife = 1 << 48
 
 // victor is what the losers have lost to. If a pin or a count has made a base win, its dot is older than their loss, or is none at all.
 func (v *view) victor() rank {

@@ -48,7 +48,7 @@ func TestAnAgedLoserLeavesAPinnedKeysVersionAndValue(t *testing.T) {
 		s, _, _ := record.State{}.Apply(record.Op{Value: []byte(value)}, record.Write{Dot: frontier.Dot{Origin: origin, Seq: 1}, Stamp: int64(origin)})
 		return s
 	}
-	counted, _, _ := set(2, "40").Apply(record.Op{Kind: record.Incr, Delta: 1, Pins: true, ValueFloor: 9}, record.Write{Dot: frontier.Dot{Origin: 2, Seq: 2}, Stamp: 3})
+	counted, _, _ := set(2, "40").Apply(record.Op{Kind: record.Incr, Delta: 1, ValueFloor: 9, Doubts: []record.Claim{{Floor: 9}}}, record.Write{Dot: frontier.Dot{Origin: 2, Seq: 2}, Stamp: 3})
 	merged := record.Join(counted, set(1, "old"))
 	aged := merged.Without(record.Horizon{Held: []frontier.Frontier{merged.Past()}})
 	if len(merged.Losing()) != 1 || len(aged.Losing()) != 0 || aged.Version() != merged.Version() || show(aged) != show(merged) {

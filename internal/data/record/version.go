@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"atoll/internal/data/frontier"
 )
 
 // A version is made from the siblings alone, since nodes keep different parts of a context once a key has been freed.
@@ -20,7 +22,7 @@ import (
 //
 //	plain  = prefix, "-", increments, and for a counter "-", total
 //	placed = prefix, "-q", the places with "_" between them
-//	prefix = stamp, "-", origin, "-", seq, and for a branch ".", branch
+//	prefix = stamp, "-", origin, "-", seq, and for a branch "." or ",", branch
 
 // placedMark sorts above every count of increments, and above the marks of earlier releases.
 const placedMark = "-q"
@@ -112,6 +114,21 @@ func (v *view) top() (top base) {
 	return top
 }
 
+// liftAbove is the stamp that keeps the version of a write on a base above all that v can have been a part of.
+// A pin may void a greater base. And another island's version may count increments after a doubt that the write leaves behind.
+func (v *view) liftAbove(next *base, held pins) (lift int64) {
+	if top := v.top(); top.compare(next) > 0 {
+		lift = top.stamp + int64(flag(top.dot != frontier.Dot{}, 1))
+	}
+	for _, p := range held {
+		lift = max(lift, p.values)
+	}
+	for i := 0; i < len(v.siblings) && (!v.winner.exists() || v.winner.base.isText()); i++ {
+		lift = max(lift, v.siblings[i].highestFloor())
+	}
+	return lift
+}
+
 func (s *Sibling) isPlain() bool { return s.life == nil || s.life.step == 0 && !s.life.isMarked() }
 
 // hasPlainVersion reports whether only losers have a place that a plain version would leave out.
@@ -166,8 +183,10 @@ func (s *Sibling) versionWithoutTotal() string {
 
 func (a *base) appendPrefix(b []byte) []byte {
 	b = a.rank().appendPrefix(b)
-	if a.branch != 0 {
-		b = appendHex(append(b, '.'), a.branch) // a full stop sorts after a hyphen
+	if a.branch > 0 {
+		b = appendHex(append(b, '.'), a.branch) // a full stop sorts after a hyphen, and a comma before
+	} else if a.branch < 0 {
+		b = appendHex(append(b, ','), uint64(a.branch))
 	}
 	return b
 }

@@ -16,15 +16,15 @@ func TestAVersionsTextIsAsReleased(t *testing.T) {
 		if got, want := s.version(), prefix+"-0000000000000000"; got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
-		s.base.era = n
-		if got, want := s.version(), fmt.Sprintf("%s.%016x-0000000000000000", prefix, n); got != want {
+		s.base.branch = max(n, 1)
+		if got, want := s.version(), fmt.Sprintf("%s.%016x-0000000000000000", prefix, s.base.branch); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}
 }
 
 func TestAVersionsTextIsMadeAtOnce(t *testing.T) {
-	s := Sibling{base: base{stamp: 1 << 40, era: 1 << 40, dot: frontier.Dot{Origin: 1 << 40, Seq: 1 << 20}}}
+	s := Sibling{base: base{stamp: 1 << 40, branch: 1 << 40, dot: frontier.Dot{Origin: 1 << 40, Seq: 1 << 20}}}
 	if n := testing.AllocsPerRun(100, func() { _ = s.version() }); n > 1 {
 		t.Errorf("it takes %v allocations", n)
 	}

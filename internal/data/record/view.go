@@ -220,13 +220,17 @@ func (v *view) settle() (top base) {
 // yieldTo follows settle if a collection ranks higher.
 func (v *view) yieldTo(head rank) {
 	v.underHead, v.winner = true, &Sibling{Write: Write{Dot: head.dot, Stamp: head.stamp}, base: base{dot: head.dot, stamp: head.stamp}}
-	for i := range v.cells {
-		v.cells[i].beaten = true
-	}
+	v.beatAll()
 	for i := range v.siblings {
 		if a := &v.siblings[i]; a.isOpaque() {
 			v.winner.ties = v.winner.ties.Union(a.ties)
 		}
+	}
+}
+
+func (v *view) beatAll() {
+	for i := range v.cells {
+		v.cells[i].beaten = true
 	}
 }
 
@@ -254,18 +258,24 @@ func (v *view) fold(top base) {
 	}
 	if last == nil {
 		v.showNothing(top)
-		return
+	} else {
+		fused.last = last.Sibling.life.orNone().last
 	}
-	if v.winner.base.exists {
+	if v.winner.base.aged = false; v.winner.base.exists {
 		v.winner.saw = nil
 	}
-	fused.last, v.winner.base.aged = last.Sibling.life.orNone().last, false
-	wasText := v.winner.base.isText()
-	v.winner.life = nil
-	if v.countAfterDoubts(); wasText && !v.winner.base.isText() || fused.last == expired && v.winner.exists() {
-		fused = life{}
+	folded := v.winner.base
+	if last != nil {
+		v.winner.life = nil
 	}
-	v.winner.setLife(fused)
+	v.countAfterDoubts()
+	switch {
+	case v.winner.base.compare(&folded) != 0: // a counter has taken the place of the text
+		v.beatAll()
+		v.winner.life = nil
+	case last != nil && (fused.last != expired || !v.winner.exists()):
+		v.winner.setLife(fused)
+	}
 }
 
 func (s *Sibling) seeAlso(other *Sibling) {

@@ -228,18 +228,10 @@ func (v *view) goOn(next *Sibling, op *Op, l life) {
 		l.pins = l.pins.join(held)
 	}
 	next.Stamp = max(next.Stamp, l.pins.floor())
-	if top := v.top(); top.compare(&next.base) > 0 {
-		l.lift = top.stamp
-		if top.dot != (frontier.Dot{}) {
-			l.lift++
-		}
+	if l.lift = v.liftAbove(&next.base, l.pins); l.lift <= next.base.stamp {
+		l.lift = 0
 	}
-	for _, p := range l.pins {
-		if p.values > next.base.stamp {
-			l.lift = max(l.lift, p.values)
-		}
-	}
-	if op.Kind == Expire || l.lift != 0 || len(l.pins) > 0 || !v.hasPlainVersion() {
+	if len(l.timers)+len(l.pins) > 0 || l.lift != 0 || !v.hasPlainVersion() {
 		l.step = v.lastStep() + 1
 	}
 	next.setLife(l)
@@ -248,7 +240,7 @@ func (v *view) goOn(next *Sibling, op *Op, l life) {
 // ended lists the cells that a write leaves: those of ended lives which another island may yet renew.
 func (v *view) ended(gone Gone) (left []Sibling) {
 	if v.cells == nil && v.winner.life.isMarked() {
-		if a := v.winner; !a.isHusk() && !a.life.isArchived() && !gone.has(a, a.births(nil)) {
+		if a := v.winner; a.mayCountAgain() && !gone.has(a, a.births(nil)) {
 			return []Sibling{*a}
 		}
 	}
@@ -259,12 +251,17 @@ func (v *view) ended(gone Gone) (left []Sibling) {
 		}
 		for c := range v.cellsOf(l) {
 			carried := c.beaten && c.followsDoubt() && v.winner.exists()
-			if stays && !c.isHusk() && !c.void && !carried {
+			if stays && c.mayCountAgain() && !c.void && !carried {
 				left = append(left, *c.Sibling)
 			}
 		}
 	}
 	return left
+}
+
+// mayCountAgain is for a marked cell.
+func (s *Sibling) mayCountAgain() bool {
+	return !s.life.isArchived() && (!s.isHusk() || s.followsDoubt())
 }
 
 // has is for a marked cell. Increments after a doubt may count on the Set of a node that was never told of their life.

@@ -24,7 +24,8 @@ func (s Set) Has(i int) bool { return s>>i&1 != 0 }
 type Step struct {
 	Op            record.Op
 	Write         record.Write
-	Saw           Set // earlier steps on this key that the host knew of, directly or not
+	Now           int64 // by the clock that deadlines go by
+	Saw           Set   // earlier steps on this key that the host knew of, directly or not
 	Before, After record.State
 	Hidden        []record.Sibling
 	Result        record.Result
@@ -44,18 +45,26 @@ func (in *island) learn(key string, s record.State, saw Set) {
 
 // Draw makes a history of 1 to 64 steps. Islands change hosts, have unrelated clocks,
 // and learn from each other whole stores, or single records in any order.
-// In about half of the histories, keys have deadlines, and in about half, claims, fractions and windows.
+// In about half of the histories, keys have deadlines, and in about half, claims and fractions.
 func Draw(t *rapid.T) []Step {
-	return draw(t, rapid.Bool().Draw(t, "deadlines"), rapid.Bool().Draw(t, "claims"), false)
+	return draw(t, kinds{deadlines: rapid.Bool().Draw(t, "deadlines"), claims: rapid.Bool().Draw(t, "claims")})
 }
 
-// DrawWith is Draw with no claims, fractions or windows, and with deadlines or without.
-func DrawWith(t *rapid.T, deadlines bool) []Step { return draw(t, deadlines, false, false) }
+// DrawPlain is Draw with no deadlines, claims or fractions.
+func DrawPlain(t *rapid.T) []Step { return draw(t, kinds{}) }
 
-// DrawPinned is Draw with deadlines, some of which follow a doubt.
-func DrawPinned(t *rapid.T) []Step { return draw(t, true, rapid.Bool().Draw(t, "claims"), true) }
+// DrawInTime is Draw with deadlines by one clock that runs forward, and with no doubts or fractions.
+func DrawInTime(t *rapid.T) []Step { return draw(t, kinds{deadlines: true, inTime: true}) }
 
-func draw(t *rapid.T, deadlines, claims, pins bool) []Step {
+// DrawPinned is Draw with deadlines, some of which follow a doubt, and with writes that drop ended lives.
+func DrawPinned(t *rapid.T) []Step {
+	return draw(t, kinds{deadlines: true, claims: rapid.Bool().Draw(t, "claims"), pins: true})
+}
+
+// kinds says what a history may have.
+type kinds struct{ deadlines, claims, pins, inTime bool }
+
+func draw(t *rapid.T, has kinds) []Step {
 	var steps []Step
 	var origins uint64
 	newOrigin := func() frontier.Dot {
@@ -69,7 +78,7 @@ func draw(t *rapid.T, deadlines, claims, pins bool) []Step {
 	pick := rapid.IntRange(0, len(islands)-1)
 	for n := rapid.IntRange(1, 64).Draw(t, "steps"); len(steps) < n; {
 		in := islands[pick.Draw(t, "island")]
-		steps = append(steps, in.write(t, len(steps), deadlines, claims, pins))
+		steps = append(steps, in.write(t, len(steps), has))
 		switch rapid.IntRange(0, 5).Draw(t, "then") {
 		case 3:
 			from := islands[pick.Draw(t, "from")]
@@ -86,22 +95,20 @@ func draw(t *rapid.T, deadlines, claims, pins bool) []Step {
 	return steps
 }
 
-func (in *island) write(t *rapid.T, index int, deadlines, claims, pins bool) Step {
+func (in *island) write(t *rapid.T, index int, has kinds) Step {
 	op := DrawOp(t)
-	if op.Kind == record.Incr {
+	if op.Kind == record.Incr && !has.inTime {
 		op.Floor = max(0, rapid.Int64Range(-40, 25).Draw(t, "floor"))
 	}
 	key := string(op.Key)
 	s := Step{Op: op, Saw: in.saw[key], Before: in.states[key]}
 	s.Write = record.Write{Dot: in.next, Stamp: rapid.Int64Range(-1, 20).Draw(t, "stamp"), Writer: record.Writer(index)}
-	if claims {
+	if has.claims {
 		s.drawClaims(t)
 		s.drawFraction(t)
-		s.Op.Windows = s.Write.Stamp > 0 // so a few are from before feature level 2
-		s.Op.Parting = uint32(max(s.Write.Stamp, 0) / 8)
 	}
-	if deadlines {
-		s.applyTimed(t, pins)
+	if has.deadlines {
+		s.applyTimed(t, has, int64(index))
 	} else {
 		s.After, s.Hidden, s.Result = s.Before.Apply(s.Op, s.Write)
 	}
@@ -117,7 +124,7 @@ func (in *island) write(t *rapid.T, index int, deadlines, claims, pins bool) Ste
 func (s *Step) drawClaims(t *rapid.T) {
 	author, node := rapid.Map(rapid.IntRange(0, 2), func(n int) record.Author { return record.Author(n) }), rapid.SampledFrom([]record.Writer{1, 2})
 	s.Op.Author, s.Write.Writer = author.Draw(t, "author"), node.Draw(t, "node")
-	s.Op.Claiming = &record.Claiming{Open: func(record.Claim) bool { return true }}
+	s.Op.Claiming = new(record.Claiming)
 	for range rapid.IntRange(0, 2).Draw(t, "claims") {
 		c := record.Claim{Author: author.Draw(t, "about"), Node: node.Draw(t, "on"), Floor: s.Op.Floor}
 		if c.Author != 0 {
@@ -138,13 +145,16 @@ func (s *Step) drawFraction(t *rapid.T) {
 }
 
 // applyTimed may give the step a deadline, or make it the end of a value whose deadline has come.
-func (s *Step) applyTimed(t *rapid.T, pins bool) {
+func (s *Step) applyTimed(t *rapid.T, has kinds, index int64) {
 	const second = 1000
 	clock := record.Clock{Now: second * rapid.Int64Range(1, 12).Draw(t, "now"), Setting: uint16(rapid.IntRange(0, 5).Draw(t, "setting") / 5)}
-	clock.Sure = clock.Now - 2*second
-	if record.Due(s.Before.Deadline(), clock.Now) {
+	if has.inTime {
+		clock = record.Clock{Now: second + index*second/2}
+	}
+	clock.Sure, s.Now = clock.Now-2*second, clock.Now
+	if record.Due(s.Before.Due(), clock.Now) {
 		s.Op = record.Op{Kind: record.End, Key: s.Op.Key}
-		s.After, s.Hidden = s.Before.End(clock, s.Write.Dot)
+		s.After, s.Hidden, _ = s.Before.End(clock, s.Write.Dot)
 		return
 	}
 	timing := rapid.SampledFrom([]record.Timing{record.After, record.At, record.NoDeadline, record.KeepDeadline}).Draw(t, "timing")
@@ -154,14 +164,21 @@ func (s *Step) applyTimed(t *rapid.T, pins bool) {
 	}
 	if s.Op.Kind == record.Set || s.Op.Kind == record.Expire {
 		s.Op.Timing, s.Op.Delta = timing, second*rapid.Int64Range(0, 14).Draw(t, "time")
+		if has.inTime && timing.Rule() == record.After {
+			s.Op.Delta /= 4
+		}
 	}
-	if pins && s.Op.Kind == record.Expire {
-		s.Op.Pins, s.Op.Floor = true, max(0, rapid.Int64Range(-40, 25).Draw(t, "pin"))
+	if has.pins && s.Op.Kind == record.Expire {
+		s.Op.Floor = max(0, rapid.Int64Range(-40, 25).Draw(t, "pin"))
 		s.Op.ValueFloor = max(0, rapid.Int64Range(-25, 50).Draw(t, "rank"))
-		s.Op.Doubter = new(record.DoubterOf(0, s.Write.Writer))
-	} else if pins && s.Op.Kind == record.Incr {
-		s.Op.Pins, s.Op.ValueFloor = true, rapid.SampledFrom([]int64{0, 0, 0, 5, 15, 25, 6 * second}).Draw(t, "counter")
-		s.Op.Doubter = new(record.DoubterOf(0, s.Write.Writer))
+	} else if has.pins && s.Op.Kind == record.Incr {
+		s.Op.ValueFloor = rapid.SampledFrom([]int64{0, 0, 0, 5, 15, 25, 6 * second}).Draw(t, "counter")
+	}
+	if floor := max(s.Op.Floor, s.Op.ValueFloor); has.pins && floor > 0 {
+		s.Op.Doubts = []record.Claim{{Node: record.Writer(rapid.IntRange(0, 4).Draw(t, "doubted node")), Floor: floor}}
+	}
+	if drops := rapid.IntRange(0, 3).Draw(t, "drops") == 0; has.pins && drops { // even too early, since a node may have been written off
+		s.Op.Gone = func(births []frontier.Dot, _ frontier.Dot) bool { return births != nil }
 	}
 	s.Op.On(clock)
 	s.After, s.Hidden, s.Result = s.Before.Apply(s.Op, s.Write)

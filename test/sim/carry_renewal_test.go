@@ -80,7 +80,7 @@ func (b bench) lostRenewals(file []byte) (lost []string) {
 	return lost
 }
 
-// If packing is slow, each member is replaced again before the host hears that the file is done.
+// If packing is slow, each member is replaced many times before the file is done.
 func TestAMemberThatKeepsExpiringWhileAFileIsPackedOutlastsThat(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ lag, hostStopsAt time.Duration }{"quick": {}, "slow": {lag: 6 * time.Second}, "new host": {3 * time.Second, 2 * time.Second}} {
@@ -107,9 +107,8 @@ func TestAMemberThatKeepsExpiringWhileAFileIsPackedOutlastsThat(t *testing.T) {
 	}
 }
 
-// See journal/bugs/carried-member-was-lost-while-its-file-was-packed.md.
-func TestOpenAFileThatLosesItsHostInEveryPackingLosesARenewal(t *testing.T) {
-	withControl(t, packsFromAfar, idle(), func(b bench, trigger bool) (bool, string) {
+func TestAFileWhoseMakerKeepsLosingItsHostLosesNoRenewal(t *testing.T) {
+	onSeeds(t, packsFromAfar, idle(), func(b bench) {
 		b.cutOffB()
 		far := b.Machine("c-0")
 		far.bulkLag = 2500 * ms
@@ -118,7 +117,7 @@ func TestOpenAFileThatLosesItsHostInEveryPackingLosesARenewal(t *testing.T) {
 			if maker.Carry != nil && maker.Err != nil {
 				b.t.Fatal(maker.Err)
 			}
-			if host := cmp.Or(far.Node.Status().Host, "a-0"); n%50 == 25 && host != far.ID && (trigger || n < 50) {
+			if host := cmp.Or(far.Node.Status().Host, "a-0"); n%50 == 25 && host != far.ID {
 				b.stopFor(b.Machine(host), 700*ms, true)
 			}
 			if b.Machine("a-1").Running() {
@@ -129,8 +128,9 @@ func TestOpenAFileThatLosesItsHostInEveryPackingLosesARenewal(t *testing.T) {
 		}
 		far.bulkLag = 0
 		b.Run(3 * time.Second)
-		lost := b.lostRenewals(maker.file())
-		return len(lost) > 0, fmt.Sprint(lost)
+		if lost := b.lostRenewals(maker.file()); len(lost) > 0 {
+			b.t.Error(lost)
+		}
 	})
 }
 

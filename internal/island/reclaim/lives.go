@@ -15,6 +15,8 @@ const heardEvery = 40
 type lives struct {
 	holders record.Holders
 	waited  bool // a write has kept a life that a round may let go
+	// claimed was held once the last claims were saved. Rounds go on until all have vouched for those, since a later report would void more.
+	claimed frontier.Frontier
 	noting  bool
 	noted   frontier.Frontier // the Here of the last note of what was heard
 	noteAt  time.Duration
@@ -30,11 +32,11 @@ func (r *Reclaimer) Gone(births []frontier.Dot, notice frontier.Dot) bool {
 	return hold == record.NotHeld
 }
 
-// wantsRound reports whether a life has waited for one since the last call.
+// wantsRound reports whether a claim waits for one, or a life has since the last call.
 func (r *Reclaimer) wantsRound() bool {
 	waited := r.waited
 	r.waited = false
-	return waited || r.Store().AwaitsRoll()
+	return waited || r.Store().AwaitsRoll() || r.mayHaveLives() && !r.holders.Here.Covers(r.claimed)
 }
 
 // mayHaveLives is false for a store in which nothing can come back. Its host then logs no absences.
@@ -71,7 +73,8 @@ func (r *Reclaimer) noteAbsences(now time.Duration, away []string, roundGap time
 	}
 	var ops []record.Op
 	known := r.Store().Absences()
-	if unclaimed := slices.DeleteFunc(slices.Clone(away), func(id string) bool { return known.Claims(id, r.Log()) }); len(unclaimed) > 0 {
+	unclaimed := slices.DeleteFunc(slices.Clone(away), func(id string) bool { return known.Claims(id, r.Log()) })
+	if len(unclaimed) > 0 {
 		ops = append(ops, record.AwayOp(unclaimed))
 	}
 	if now >= r.noteAt && !r.noted.Covers(r.holders.Here) {
@@ -79,6 +82,10 @@ func (r *Reclaimer) noteAbsences(now time.Duration, away []string, roundGap time
 		ops = append(ops, record.HeardOp(r.Vouched(), r.Held()))
 	}
 	if r.noting = len(ops) > 0; r.noting {
-		r.Write(now+writeLimit, ops, func() { r.noting = false })
+		r.Write(now+writeLimit, ops, func() {
+			if r.noting = false; len(unclaimed) > 0 {
+				r.claimed = r.Held()
+			}
+		})
 	}
 }

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/test/drill/scenario"
+)
+
+const limiterWindow = 500 * ms
+
+// limit runs one window of a limiter on a string, and of one on a field.
+func (b bench) limit(node string) {
+	b.save(node, record.Op{Kind: record.Incr, Key: []byte("string"), Delta: 1}, expireIn("string", limiterWindow))
+	b.save(node, append(commandOps("hash", "HINCRBY hits 1"), expireIn("hash", limiterWindow))...)
+	b.Run(limiterWindow + 20*ms)
+}
+
+// limiterBytes is what each of those takes on a keeper.
+func (b bench) limiterBytes(node string) (ofString, ofHash int) {
+	s := b.Machine(node).Node.Store()
+	return s.Size([]byte("string")), s.Size([]byte("hash")) + s.Size(record.AppendRowKey(nil, record.TypeHash, []byte("hash"), "hits"))
+}
+
+// If no life went, these keys would take several kilobytes each.
+func TestALimitersKeyStaysSmall(t *testing.T) {
+	t.Parallel()
+	const windows, mostOfString, mostOfHash = 240, 600, 1500
+	for name, fault := range map[string]func(b bench, window int){
+		"all here": func(bench, int) {},
+		"one dead": func(bench, int) {},
+		"one dead and one restarting": func(b bench, window int) {
+			if window%12 == 0 {
+				b.stopFor(b.Machine("b-1"), 3*time.Second, true)
+			}
+		},
+		"one dead and two taking turns": func(b bench, window int) {
+			if window%24 == 0 {
+				b.cutOff(fmt.Sprint("b-", window/24%2))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			unjudged(t, pairAndThree, idle(), func(b bench) {
+				if b.limit("a-1"); name != "all here" {
+					b.Kill(b.Machine("b-2"), true)
+				}
+				var most [2][2]int // in each half
+				for window := range windows {
+					fault(b, window)
+					b.limit("a-1")
+					ofString, ofHash := b.limiterBytes("a-0")
+					half := &most[2*window/windows]
+					half[0], half[1] = max(half[0], ofString), max(half[1], ofHash)
+				}
+				if t.Log("most bytes of the string and the hash, in each half:", most); most[1][0] > mostOfString || most[1][1] > mostOfHash {
+					b.t.Errorf("the keys take %v bytes", most[1])
+				}
+			})
+		})
+	}
+}
+
+// Site b is away throughout, and gets a count only from a keeper that visits it. That keeper loses power as soon as it has passed the count on.
+func TestACountOutlastsItsExpiryIfAVisitorHasTakenItToAnAbsentSite(t *testing.T) {
+	t.Parallel()
+	unjudged(t, twoTrios, idle(), func(b bench) {
+		visitor, far := b.Machine("a-1"), b.Machine("b-0")
+		b.cutOffB()
+		for range 8 { // so that the visitor has vouched that it has not met b
+			b.limit("a-0")
+		}
+		b.add("a-0", "k", 1)
+		b.save("a-0", expireIn("k", 30*time.Second))
+		b.Run(100 * ms)
+		visitor.filesLag = 700 * ms
+		b.Do("{do: split, sides: [[a-0, a-2], [rest]]}")
+		for end := b.now + 10*time.Second; !far.Node.Store().State([]byte("k")).Written(); b.Run(ms) {
+			if b.now > end {
+				b.t.Fatal("the count has not reached b")
+			}
+		}
+		b.Kill(visitor, true)
+		visitor.filesLag = 0
+		b.cutOffB()
+		b.add("a-0", "k", 20)
+		b.Start(visitor, scenario.DiskKept)
+		b.Run(5 * time.Second)
+		b.save("b-0", expireIn("k", time.Hour))
+		b.Run(25 * time.Second)
+		for range 10 { // any of these writes would drop the expired count
+			b.add("a-0", "k", 300)
+			b.limit("a-0")
+		}
+		b.Do("{do: heal}")
+		b.Run(10 * time.Second)
+		b.expectAt("", "k", "3021")
+	})
+}
+
+func TestAnExpiredCollectionGivesItsRoomBackWhileANodeIsAway(t *testing.T) {
+	t.Parallel()
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		hasValue := func(key string) bool {
+			_, ok := b.Machine("b-0").Node.Store().Get(nil, record.AppendRowKey(nil, record.TypeHash, []byte(key), "f"))
+			return ok
+		}
+		b.command("a-1", "before", "HSET f v;EXPIRE 10")
+		b.cutOff("b-2")
+		b.Run(5 * time.Second)
+		b.command("a-1", "after", "HSET f v;EXPIRE 5")
+		if b.Run(15 * time.Second); !hasValue("before") || hasValue("after") {
+			b.t.Errorf("it keeps the field that the absent node has: %v, and the other: %v", hasValue("before"), hasValue("after"))
+		}
+		b.Do("{do: heal}")
+		if b.Run(15 * time.Second); hasValue("before") {
+			b.t.Error("the field stays after the node is back")
+		}
+	})
+}

@@ -24,6 +24,7 @@ var flagChoices = map[string][]string{
 	"role":       {"auto", "keeper", "cache"},
 	"log-level":  {"debug", "info", "warn", "error"},
 	"log-format": {"text", "json"},
+	"clock":      {"wall", "mesh"},
 	"format":     {"csv", "jsonl"},
 }
 

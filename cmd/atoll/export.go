@@ -36,6 +36,28 @@ func addForceFlag(cmd *cobra.Command, force *bool) {
 	cmd.Flags().BoolVar(force, "force", false, "replace FILE if it exists")
 }
 
+// A clockFlag is a bulk.Clock.
+type clockFlag string
+
+func (f *clockFlag) String() string { return string(*f) }
+func (f *clockFlag) Type() string   { return "string" }
+
+func (f *clockFlag) Set(name string) error {
+	if right := bulk.Clock(name); right != bulk.MeshClock && right != bulk.WallClock {
+		return errors.New("want wall or mesh")
+	}
+	*f = clockFlag(name)
+	return nil
+}
+
+func addClockFlag(cmd *cobra.Command) *clockFlag {
+	// Lets deadlines move between a file and a mesh whose clock is in doubt. Off, since no node can know which clock is right.
+	// Give it when the command asks for it. See journal/bugs/backup-under-a-slow-clock-lost-keys.md.
+	right := new(clockFlag)
+	cmd.Flags().Var(right, "clock", "`which` is right for deadlines, if the clocks differ: wall or mesh")
+	return right
+}
+
 // A filler reads the mesh's keys into a file.
 type filler func(out io.Writer, progress func(int)) (bulk.Saved, error)
 
@@ -134,6 +156,7 @@ a date, gets a leading apostrophe, and binary data is in base64. A third column 
 		Args:    cobra.MaximumNArgs(1),
 	}
 	flags.add(cmd)
+	clock := addClockFlag(cmd)
 	formatName := cmd.Flags().String("format", "", "`format`: csv or jsonl (default: by FILE's extension; csv on standard output)")
 	clientCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		path := cmp.Or(optional(args), "-")
@@ -144,7 +167,7 @@ a date, gets a leading apostrophe, and binary data is in base64. A third column 
 			return errors.New("end the file's name in .csv or .jsonl, or give --format")
 		}
 		saved, err := flags.save(ctx, cmd, c, path, func(out io.Writer, progress func(int)) (bulk.Saved, error) {
-			return bulk.Export(ctx, c, flags.prefix, sheet.NewWriter(out, format), progress)
+			return bulk.Export(ctx, c, flags.prefix, bulk.Clock(*clock), sheet.NewWriter(out, format), progress)
 		})
 		if err == nil {
 			cmd.PrintErrf("Exported %s.\n", console.Count(saved.Keys, "key"))

@@ -41,6 +41,7 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 	// Leaves room on a link for traffic that is not the mesh's; that gain was not measured. Off, since the mesh paces a load
 	// itself. Give it where other programs share a thin link. See journal/decisions/credit.md.
 	rate := cmd.Flags().Uint("rate", 0, "write at most this many `keys` a second (default: the pace of the slowest site)")
+	clock := addClockFlag(cmd)
 	var spool *bulk.Spool
 	clientCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		if err := awaitWholeIsland(ctx, cmd, c, "these values may replace another island's at the merge"); err != nil {
@@ -54,13 +55,15 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 			}
 		}
 		bar := console.NewBar(cmd.ErrOrStderr(), "Writing", spool.Records, false)
-		done, err := spool.Load(ctx, c, bulk.LoadOptions{Existing: existing(), PerSecond: int(*rate), Progress: bar.Add})
+		done, err := spool.Load(ctx, c, bulk.LoadOptions{Existing: existing(), Clock: bulk.Clock(*clock), PerSecond: int(*rate), Progress: bar.Add})
 		bar.Close()
 		refused := errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrStale)
 		if err != nil && (strings.Contains(err.Error(), phrase.NoKeeper) || done.Keys+done.Kept == 0 && refused) {
 			err = advise(err, `If every keeper's disk is lost for good, see "atoll recover --help".`)
 		}
-		if errors.Is(err, client.ErrForbidden) {
+		if errors.Is(err, bulk.ErrClocksDiffer) {
+			return advise(err, "No key was written.")
+		} else if errors.Is(err, client.ErrForbidden) {
 			return advise(err, "The job may be done in part. Run the command again as a user with that right.")
 		} else if err != nil {
 			return advise(cmp.Or(context.Cause(ctx), err), fmt.Sprintf("At least %s of %d are done. Running the command again finishes the job.", console.Count(done.Keys+done.Kept, "key"), spool.Keys))

@@ -39,11 +39,11 @@ func (s *slowMesh) setWalls(offset string, wrong int) {
 	})
 }
 
-func (s *slowMesh) deadline() time.Time {
+func (s *slowMesh) deadline(flags ...string) time.Time {
 	var row struct {
 		Expires time.Time `json:"atoll_expires"`
 	}
-	meshtest.Must(s.t, json.Unmarshal([]byte(s.run("export", "-", "--format", "jsonl")), &row))
+	meshtest.Must(s.t, json.Unmarshal([]byte(s.run(append([]string{"export", "-", "--format", "jsonl"}, flags...)...)), &row))
 	return row.Expires
 }
 
@@ -53,18 +53,46 @@ func TestABackupOfAMeshWithASlowClockKeepsEachKeysTimeLeft(t *testing.T) {
 	expectDelay := func(want time.Duration) {
 		s.run("del", "login")
 		s.run("restore", backup, "--prefix", "log")
-		if got := s.deadline().Sub(s.first); (got - want).Abs() > time.Minute {
-			t.Errorf("the deadline has moved by %v, want %v", got, want)
-		}
+		s.expectMoved(want, "--clock", "mesh")
 	}
 	expectDelay(0) // in the mesh as it was
 	s.setWalls("0s", 0)
 	expectDelay(48 * time.Hour) // in one whose clock agrees with the walls
 }
 
-func TestOpenAnExportOfAMeshWithASlowClockHasEarlyDeadlines(t *testing.T) {
-	if s := newSlowMesh(t); !s.deadline().Equal(s.first) {
-		t.Fatal("its deadline has moved, which is not the expected failure")
+func (s *slowMesh) expectQuestion(args ...string) {
+	if _, err := s.try("", args...); err == nil || !strings.Contains(err.Error(), "--clock wall or --clock mesh") {
+		s.t.Errorf("%v gave %v, and did not ask which clock is right", args, err)
 	}
-	t.Log("expected failure: by the wall clocks, its deadline has passed")
+}
+
+func (s *slowMesh) expectMoved(want time.Duration, flags ...string) {
+	if got := s.deadline(flags...).Sub(s.first); (got - want).Abs() > time.Minute {
+		s.t.Errorf("with %v the deadline has moved by %v, want %v", flags, got, want)
+	}
+}
+
+func TestAnExportAndAnImportAskWhichClockIsRight(t *testing.T) {
+	s, file := newSlowMesh(t), filepath.Join(t.TempDir(), "keys.csv")
+	s.expectQuestion("export", file)
+	s.expectMoved(0, "--clock", "mesh")
+	s.expectMoved(48*time.Hour, "--clock", "wall")
+	s.run("export", file, "--clock", "wall")
+	s.run("del", "login")
+	s.run("export", "-") // with no deadline left, nothing is in doubt
+	s.expectQuestion("import", file)
+	s.run("import", file, "--clock", "wall")
+	s.expectMoved(0, "--clock", "mesh")
+}
+
+func TestARestoreFromAFastClockAsksWhichIsRight(t *testing.T) {
+	s, backup := newSlowMesh(t), filepath.Join(t.TempDir(), "backup")
+	s.setWalls("0s", 0)
+	s.setWalls("-30m", 2)
+	s.run("backup", backup)
+	s.setWalls("0s", 0)
+	s.run("del", "login")
+	s.expectQuestion("restore", backup)
+	s.run("restore", backup, "--clock", "wall")
+	s.expectMoved(-30 * time.Minute)
 }

@@ -18,4 +18,12 @@
 
 **Cost.** One status for each backup. If most wall clocks were wrongly ahead, restored keys live that much too long.
 
-**Left.** An export has no place for the lag (`TestOpenAnExportOfAMeshWithASlowClockHasEarlyDeadlines`). A restore into a mesh whose clock is wrong still has that error.
+## Exports, and the other directions
+
+An export has no place for the lag, and a restore into a mesh with a wrong clock, or from one with a fast clock, still had the error. Shifting by the wall clocks would end keys early wherever those are the wrong ones, and no node can tell.
+
+So export, import and restore now stop if a key has a deadline and the two clocks give different results. `--clock wall` or `--clock mesh` says which is right. A backup never stops, and notes a lag of either sign. For a user who may not see the status, the tool's own clock stands in for the nodes'.
+
+**Tests.** `TestAnExportAndAnImportAskWhichClockIsRight`, which replaces the open test, and `TestARestoreFromAFastClockAsksWhichIsRight`.
+
+**Cost.** A scheduled export fails while most wall clocks are wrong, unless it has the flag.

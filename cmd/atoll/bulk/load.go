@@ -35,6 +35,7 @@ const (
 // LoadOptions say how a spool is written.
 type LoadOptions struct {
 	Existing  Policy
+	Clock     Clock
 	PerSecond int // the most records a second; 0 for no limit
 	Progress  func(records int)
 }
@@ -58,7 +59,7 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		if now, err = c.Clock(ctx); err != nil {
 			return total, err
 		}
-		if err = s.allowForLag(ctx, c); err != nil {
+		if err = s.allowForLag(ctx, c, now, opts.Clock); err != nil {
 			return total, err
 		}
 	}

@@ -37,7 +37,7 @@ func TestCollectionsComeBackFromABackupAndFromExports(t *testing.T) {
 			[]any{"SADD", p + "s", "a", "b"}, []any{"EXPIRE", p + "s", 5000}, []any{"ZADD", p + "z", "-inf", "a", 0.1, "b", 1e300, "c"}, []any{"SET", p + "text", "\xff\x00\x01"})
 		export := func(prefix string, format sheet.Format, progress func(int)) string {
 			var file strings.Builder
-			_, err := bulk.Export(ctx, c, prefix, sheet.NewWriter(&file, format), progress)
+			_, err := bulk.Export(ctx, c, prefix, "", sheet.NewWriter(&file, format), progress)
 			meshtest.Must(t, err)
 			return file.String()
 		}

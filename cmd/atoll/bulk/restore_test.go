@@ -223,7 +223,7 @@ func restoreOverALiveGroup(t *testing.T, existing bulk.Policy, beforeExport stri
 	r.do("old", "XREADGROUP GROUP g c NOACK STREAMS @ >")
 	r.do("old", beforeExport)
 	var file bytes.Buffer
-	_, err := bulk.Export(t.Context(), r.client, r.prefix, sheet.NewWriter(&file, sheet.JSONL), func(int) {})
+	_, err := bulk.Export(t.Context(), r.client, r.prefix, "", sheet.NewWriter(&file, sheet.JSONL), func(int) {})
 	meshtest.Must(t, err)
 	spool, err := bulk.SpoolSheet(&file, sheet.Options{KeyColumn: "key", ValueColumn: "value", Note: func(string) {}}, r.prefix)
 	meshtest.Must(t, err)

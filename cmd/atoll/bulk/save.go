@@ -73,7 +73,7 @@ func saveValue(d client.Dump, members iter.Seq2[client.Member, error], write fun
 
 // Backup writes the values and the conflicts of the keys with the prefix, all as they were at one moment. With no prefix it adds the users.
 func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer, progress func(records int)) (n Saved, err error) {
-	lag, err := clockLag(ctx, c)
+	lag, _, err := clockLag(ctx, c)
 	if err != nil {
 		return n, err
 	}
@@ -132,8 +132,26 @@ func WriteWhole(out io.Writer, fill func(io.Writer) error) error {
 }
 
 // Export writes the values of the keys with the prefix, all as they were at one moment.
-func Export(ctx context.Context, c *client.Client, prefix string, w sheet.Writer, progress func(records int)) (n Saved, err error) {
+func Export(ctx context.Context, c *client.Client, prefix string, right Clock, w sheet.Writer, progress func(records int)) (n Saved, err error) {
+	shift := sync.OnceValues(func() (time.Duration, error) {
+		now, err := c.Clock(ctx)
+		if err != nil {
+			return 0, err
+		}
+		lag, err := suspectedLag(ctx, c, now)
+		if err != nil {
+			return 0, err
+		}
+		return right.shift(lag)
+	})
 	if n, err = save(ctx, c, prefix, false, progress, func(r backup.Record) error {
+		if !r.ExpiresAt.IsZero() {
+			by, err := shift()
+			if err != nil {
+				return err
+			}
+			r.ExpiresAt = r.ExpiresAt.Add(by)
+		}
 		return w.Write(sheet.Row{Key: r.Key, Value: r.Value, Member: r.Member, ExpiresAt: r.ExpiresAt})
 	}); err != nil {
 		return n, err

@@ -120,7 +120,7 @@ func TestAnExportHasAllKeysAsTheyWereAtOneMoment(t *testing.T) {
 		var file bytes.Buffer
 		meshtest.Must(t, bulk.Persist(func() error {
 			file.Reset()
-			_, err := bulk.Export(t.Context(), c, prefix, sheet.NewWriter(&file, ""), func(int) { once() })
+			_, err := bulk.Export(t.Context(), c, prefix, "", sheet.NewWriter(&file, ""), func(int) { once() })
 			return err
 		}))
 		if changed := strings.Count(file.String(), ",new"); changed == 1 || changed+strings.Count(file.String(), ",old") != filled {
@@ -158,7 +158,7 @@ func TestFinishedExportsLeaveRoomForTheNext(t *testing.T) {
 		meshtest.Must(t, err)
 		// A keeper that is full makes an export wait, and then gives it the place of the idlest snapshot.
 		for range 60 {
-			_, err := bulk.Export(t.Context(), c, key, sheet.NewWriter(io.Discard, ""), func(int) {
+			_, err := bulk.Export(t.Context(), c, key, "", sheet.NewWriter(io.Discard, ""), func(int) {
 				if err := c.Set(t.Context(), key, "new"); err != nil {
 					t.Error(err)
 				}

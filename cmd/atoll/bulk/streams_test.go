@@ -35,7 +35,7 @@ func TestAStreamComesBackWithItsGroupsAndItsReadersGoOn(t *testing.T) {
 				meshtest.Must(t, err)
 				spool, err = bulk.SpoolBackup(&file, "")
 			} else {
-				_, err = bulk.Export(ctx, c, key, sheet.NewWriter(&file, format), quiet)
+				_, err = bulk.Export(ctx, c, key, "", sheet.NewWriter(&file, format), quiet)
 				meshtest.Must(t, err)
 				spool, err = bulk.SpoolSheet(&file, sheet.Options{Format: format, KeyColumn: "key", ValueColumn: "value", Note: func(string) {}}, "")
 			}

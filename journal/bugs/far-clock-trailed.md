@@ -12,7 +12,17 @@
 
 **Cost.** A far read in the last half round trip of a value's life goes to the host. If the two directions differ, the error is half the difference, which no node can measure without a shared clock.
 
-**Left.** A far site that splits off goes on with the clock that trails, and the merge takes the later one. Deadlines from that split then come sooner by half the round trip.
+## In a split
+
+A far site that split off went on with the clock that trailed. At 600 ms, its deadlines came 300 ms sooner after the merge, and its write lost to one that was made up to 300 ms earlier.
+
+Each node now keeps the way from its last proof (`Clock.Way`), and adds it to what it offers a new host, and to what it saves. So only a host's clock steps forward, and no follower's is ahead of its host's. An offer from across a link trails by that link again, so a host that stays is not pushed on by its members' guesses.
+
+After the merge, the far clocks fall back by only 10 ms a second. My first plan would have added the whole way on top, and a quick second split would have put the site ahead. So a node takes off the lead that it still has over its host's readings.
+
+**Tests.** `TestADeadlineFromAFarSitesSplitKeepsItsTime`, which was an open test, and `TestTheLaterWriteWinsAFarSitesSplit`. Both hold to 20 or 100 ms.
+
+**Cost.** If a link is faster towards the far site than back, that site is ahead in a split by half the difference, and the merge keeps the later clock.
 
 ## The first fix, which was undone
 

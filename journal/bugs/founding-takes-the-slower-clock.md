@@ -1,4 +1,4 @@
-# A new mesh takes the slower of its first two clocks (open)
+# A new mesh kept the slower of its first two clocks
 
 **Found by** a model-run tester of the operator's tools.
 
@@ -8,6 +8,10 @@
 
 **Why two nodes cannot do better.** In one run it is Tuesday, and the joiner is a day behind. In another it is Monday, and the founder is a day ahead. Both nodes read the same clocks in both runs, which need different answers. Trusting the founder would only swap the run that fails, for the worse one: a write that is stamped in the future beats all until then. `TestAFounderWithAWrongClock` has that run.
 
-**Not tried.** A young mesh could correct its clock as soon as most nodes disagree with it, in place of after 6 hours. That wait also keeps a few wrong clocks from moving a running mesh.
+**Fix.** A third node can tell. A founder whose wall clock has been ahead since the founding sends the host the correction as soon as most known nodes agree with it (`role/member/wall.go`). It need not be the host itself.
 
-**Test.** The open case `ops/founding-takes-the-slower-clock`.
+**Not chosen.** Any majority in a mesh's first hour. Clocks that jump, or a site that reboots with wrong ones, could then move a mesh whose founders had agreed.
+
+**Left.** If that founder restarts before a third node joins, or both founders are slow, the correction waits for 6 hours, with the `wrong_clock` warning.
+
+**Test.** `founding-takes-the-slower-clock`, which was an open case.

@@ -75,17 +75,46 @@ func TestAFarSiteReadsAKeyThatIsKeptAliveForLessThanItsWay(t *testing.T) {
 	})
 }
 
-func TestOpenADeadlineFromAFarSitesSplitComesSoonerAfterTheMerge(t *testing.T) {
+func TestADeadlineFromAFarSitesSplitKeepsItsTime(t *testing.T) {
 	onSeeds(t, overASatellite, idle(), func(b bench) {
-		b.Run(8 * time.Second)
-		b.doAndSettle("{do: split, sides: [[far], [rest]]}")
-		b.save("far-0", lasting(record.Op{Key: []byte("k"), Value: []byte("v")}, time.Minute))
-		ends := b.now + b.lifeLeft("far-0", "k")
-		b.Do("{do: heal}")
-		b.Run(15 * time.Second)
-		early := ends - b.now - b.lifeLeft("hq-0", "k")
-		if b.expectFailure(early > 100*ms, "it is due %v early", early); early > 350*ms {
-			b.t.Errorf("it is due %v early", early)
+		for range 3 { // at once again, while the far clock has yet to fall back
+			b.Run(8 * time.Second)
+			b.doAndSettle("{do: split, sides: [[far], [rest]]}")
+			if deadlines, _ := b.trailing("far-0"); max(deadlines, -deadlines) > 20 {
+				b.t.Errorf("in the split its deadlines trail by %d ms", deadlines)
+			}
+			b.save("far-0", lasting(record.Op{Key: []byte("k"), Value: []byte("v")}, time.Minute))
+			ends := b.now + b.lifeLeft("far-0", "k")
+			b.Do("{do: heal}")
+			b.Run(15 * time.Second)
+			if early := ends - b.now - b.lifeLeft("hq-0", "k"); early.Abs() > 20*ms {
+				b.t.Errorf("it is due %v early", early)
+			}
+			if deadlines, _ := b.trailing("far-0"); max(deadlines, -deadlines) > 20 {
+				b.t.Errorf("after the merge its deadlines trail by %d ms", deadlines)
+			}
 		}
 	})
+}
+
+func TestTheLaterWriteWinsAFarSitesSplit(t *testing.T) {
+	for _, nodes := range [][2]string{{"hq-0", "far-0"}, {"far-0", "hq-0"}} {
+		t.Run(nodes[1], func(t *testing.T) {
+			onSeeds(t, overASatellite, idle(), func(b bench) {
+				b.Run(8 * time.Second)
+				b.doAndSettle("{do: split, sides: [[far], [rest]]}")
+				for _, node := range nodes {
+					b.Machine(node).Write(&order.Request{Ops: []record.Op{{Key: []byte("k"), Value: []byte(node)}}, Done: func(order.Outcome) {}})
+					b.Run(100 * ms)
+				}
+				b.doAndSettle("{do: heal}")
+				b.Run(5 * time.Second)
+				got := "no answer"
+				b.readFar("k", func(a cache.Answer) { got = a.Refusal + string(a.Infos[0].Value) })
+				if b.Run(2 * time.Second); got != nodes[1] {
+					b.t.Errorf("the winner is %q", got)
+				}
+			})
+		})
+	}
 }

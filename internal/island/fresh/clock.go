@@ -20,6 +20,9 @@ type Clock struct {
 	// that of its last run in this boot, or one that it gave up for its host's worse one.
 	spare Reading
 
+	// way is about how far the clock trails its host's, and lead how far it is known to be ahead of that host's readings.
+	way, lead int64
+
 	wall      func() time.Time
 	wallError int64 // the wall clock less the mesh clock, when that last ran
 }
@@ -35,12 +38,12 @@ type Reading struct {
 	Guesses, Blind uint64
 	// Past names the settings that this one went on from, the latest first. 0 is an unknown one.
 	Past [pastKept]uint16
-	// Corrected is the sum of the steps of Correct. Deadlines leave those out, so a correction ends no value and prolongs none.
+	// Corrected is the sum of the steps of its corrections. Deadlines leave those out, so a correction ends no value and prolongs none.
 	Corrected int64
 	SetBack   SetBack
 }
 
-// A SetBack is the backward steps of Correct. Stamps leave those out, or versions would fall and later writes lose.
+// A SetBack is the backward steps of corrections. Stamps leave those out, or versions would fall and later writes lose.
 type SetBack struct {
 	By   int64 // their sum
 	From int64 // the stamp at the last
@@ -229,12 +232,27 @@ func (c *Clock) Running() bool { return c.running }
 // Read is Now with its history, and without this node's own guess.
 func (c *Clock) Read(now time.Duration) Reading { return c.reading.after(now) }
 
-// best is the best running clock that the node has, if it has any. Otherwise it is Read.
+// Way is about how many milliseconds the clock trails that of its last host, whose readings took so long to come.
+// The order of writes relies on a clock that is never ahead of the host's, so Now leaves this out. A new host adds it.
+func (c *Clock) Way() int64 { return max(0, c.way-c.lead) }
+
+// NoteWay takes the time that the host's readings need to come.
+func (c *Clock) NoteWay(way time.Duration) { c.way = way.Milliseconds() }
+
+// Estimate is Read at the last host.
+func (c *Clock) Estimate(now time.Duration) Reading {
+	return c.Read(now).after(time.Duration(c.Way()) * time.Millisecond)
+}
+
+// NewHost comes before the first reading that is followed in an epoch. A clock that was nearer to the last host keeps its lead for a while.
+func (c *Clock) NewHost() { c.way, c.lead = 0, math.MaxInt64 }
+
+// best is the best running clock that the node has, if it has any. Otherwise it is Estimate.
 func (c *Clock) best(now time.Duration) (r Reading, running bool) {
 	if c.spare != (Reading{}) {
 		return c.spare.after(now), true
 	}
-	return c.Read(now), c.running
+	return c.Estimate(now), c.running
 }
 
 // WallError is how far the wall clock is ahead of the mesh clock, in milliseconds.
@@ -248,12 +266,14 @@ func (c *Clock) set(now time.Duration, r Reading) {
 // Follow takes the host's reading, since an island has one clock. If this node's
 // was the better one, it is returned, for the host to Consider: each time, until the host has taken it.
 func (c *Clock) Follow(now time.Duration, host Reading) (own Reading, better bool) {
+	sent := host.Time
 	if followed := c.Read(now); c.running && followed.SameClock(host) {
 		// A reading that looks early was most likely delayed, so it pulls this clock back only by enough to cancel drift.
 		host.Time = max(host.Time, followed.Time-1)
 	}
 	own, running := c.best(now)
 	c.set(now, host)
+	c.lead = min(c.lead, host.Time-sent)
 	if better = running && own.outweighs(host); better {
 		c.spare = own.after(-now)
 	}
@@ -267,11 +287,17 @@ func (c *Clock) Consider(now time.Duration, r Reading) {
 	}
 }
 
-// Correct moves the clock by some milliseconds, as one that all others must yield to.
-func (c *Clock) Correct(now time.Duration, by int64) {
+// Corrected is the clock moved by some milliseconds, as one that all others must yield to. A host takes it by Consider.
+func (c *Clock) Corrected(now time.Duration, by int64) Reading {
 	r := c.Read(now)
 	if r.Corrected += by; by < 0 {
 		r.SetBack = SetBack{r.SetBack.By - by, c.Now(now)}
 	}
-	c.set(now, r.setAnew(r.Time+by, r.Since+by-guessCost))
+	return r.setAnew(r.Time+by, r.Since+by-guessCost)
+}
+
+// JustFounded reports whether the clock is a new mesh's first, and was set a moment ago.
+func (c *Clock) JustFounded(now time.Duration) bool {
+	r := c.Read(now)
+	return c.running && r.Guesses == 1 && r.ran() < foundingTime
 }

@@ -24,6 +24,8 @@ const (
 	guessCost = 3_600_000
 	// inStep is the difference between two clocks that a message's delay explains.
 	inStep = 2_000
+	// foundingTime is longer than the first nodes take to get their clock from the first host.
+	foundingTime = 5_000
 )
 
 // An Offer is what a member tells a new host of the time.
@@ -56,6 +58,7 @@ func (o *Offer) Heard(now time.Duration) { o.heardAt = now }
 // Settle gives a new epoch its clock: the best running one, or else a guess from
 // all the wall clocks. The offers include this node's own.
 func (c *Clock) Settle(now time.Duration, offers []Offer) {
+	c.way = 0 // its own offer has that
 	var running []Reading
 	var walls []int64
 	for i := range offers {

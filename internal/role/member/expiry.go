@@ -35,7 +35,6 @@ type expiry struct {
 	setAt, apartAt  time.Duration
 	mergedAt        time.Duration // as host, it last expected records that it has not ordered
 	shared          bool          // every known node has had that setting
-	proofAge        time.Duration // of the last that set the clock, as it came
 	roundEnded      bool
 	droppedClock    droppedClock
 	reordering      reordering
@@ -67,11 +66,6 @@ func (n *Node) deadlineClock(now time.Duration) record.Clock {
 	return c
 }
 
-// way is about how many milliseconds the host's reading took to come. Only reads and Unix times allow for it:
-// the order of writes relies on a clock that is never ahead of the host's. See journal/bugs/far-clock-trailed.md.
-// The route's figure leaves queues out, and a proof's age is quicker to follow a shorter path.
-func (n *Node) way() int64 { return min(n.route.roundTrip, n.expiry.proofAge).Milliseconds() / 2 }
-
 // Times gives the present as a deadline has it at the host and by the wall clock, in milliseconds,
 // and whether no host has yet set the first. Any goroutine may call it.
 func (n *Node) Times(now time.Duration) (deadline, unix int64, guessed bool) {
@@ -92,7 +86,7 @@ func (n *Node) TimeOf(stamp int64) int64 {
 }
 
 func (n *Node) publishTimes(now time.Duration) {
-	x, clock := &n.expiry, n.deadlineClock(now).Now+n.way()
+	x, clock := &n.expiry, n.deadlineClock(now).Now+n.clock.Way()
 	ahead := clock - now.Milliseconds()
 	if ahead == x.ahead.Load() && n.clock.Running() == x.running.Load() && now < x.wallAt {
 		return

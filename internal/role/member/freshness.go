@@ -86,8 +86,7 @@ func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
 		n.tookProof(now, p)
 		followed := p.Epoch == n.elector.Following().Epoch.Tag()
 		if followed {
-			n.followClock(now, p.MeshTime)
-			n.expiry.proofAge = now - p.AsOf
+			n.followClock(now, p, !proved)
 		}
 		if _, resting := n.role.Resting(now); !proved || !followed || !clock.SameClock(n.clock.Read(now)) || n.barrier.Counting(now) {
 			n.role.Stir()

@@ -239,14 +239,14 @@ func (n *Node) saveMeta(now time.Duration) {
 	changed = changed || n.levels.presses() || n.hasNewLender()
 	m.bystanders, changed = n.holder.Bystanders, changed || n.holder.InUse() && n.holder.AwaitsDisk() && !slices.Equal(n.holder.Bystanders, n.meta.bystanders)
 	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
-	if !changed && now < n.metaCheckAt {
+	if !changed && now < n.metaCheckAt && !n.wallWatch.hasNews(n.view) {
 		return
 	}
 	n.metaCheckAt = now + saveGap
 	n.watchWall(now)
 	// A guess is never saved, or a wrong wall clock would pass for the mesh's time at the next start.
 	if n.clock.Running() {
-		m.clock = fresh.Saved{Reading: n.clock.Read(now), WallError: n.clock.WallError(now), Boot: n.env.Boot, At: now}
+		m.clock = fresh.Saved{Reading: n.clock.Estimate(now), WallError: n.clock.WallError(now), Boot: n.env.Boot, At: now}
 	}
 	m.ran = now - n.ageing.startedAt
 	// A cache's debt grows with every write. It matters if the cache starts among other keepers, which takes

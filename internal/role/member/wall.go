@@ -6,6 +6,7 @@ import (
 	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
+	"atoll/internal/mesh/view"
 )
 
 const (
@@ -16,25 +17,34 @@ const (
 
 // wallWatch is what a node has told the others of its wall clock.
 type wallWatch struct {
-	error int64 // in milliseconds ahead of the mesh clock; 0 while it is about right
-	since time.Duration
+	error      int64 // in milliseconds ahead of the mesh clock; 0 while it is about right
+	since      time.Duration
+	compared   bool       // with a running mesh clock
+	passedOver bool       // it has been ahead since the founding, which took a slower one
+	counted    *view.View // in which it last counted those that agree
 }
+
+func (w *wallWatch) hasNews(v *view.View) bool { return w.passedOver && v != w.counted }
 
 func nearby(a, b int64, within time.Duration) bool { return max(a-b, b-a) <= within.Milliseconds() }
 
 // watchWall advertises a wrong wall clock. But the mesh clock may be the wrong one: after
 // a founding with unset clocks, months in storage or years of drift. So a host corrects it
 // once most wall clocks have long agreed, at a moment when no other island can exist.
+// Two founders cannot tell whose clock is right. So the one that was passed over need not wait, once most agree with it.
 func (n *Node) watchWall(now time.Duration) {
 	w, wallError := &n.wallWatch, n.clock.WallError(now)
 	if nearby(wallError, 0, wallTolerance) {
 		wallError = 0
 	}
 	if !nearby(wallError, w.error, wallTolerance/2) {
-		w.error, w.since = wallError, now
+		w.error, w.since, w.passedOver = wallError, now, wallError > 0 && !w.compared && n.clock.JustFounded(now)
 		n.mesh.AnnounceClockError(w.error / 1000)
 	}
-	if _, hosting := n.duty.(*order.Host); w.error == 0 || now-w.since < wallPatience || !hosting || n.duty.Sealed() {
+	w.counted, w.compared = n.view, n.clock.Running()
+	_, hosting := n.duty.(*order.Host)
+	patient := hosting && !n.duty.Sealed() && now-w.since >= wallPatience
+	if w.error == 0 || !patient && !(w.passedOver && n.elector.Open()) {
 		return
 	}
 	agreeing := 0
@@ -46,14 +56,21 @@ func (n *Node) watchWall(now time.Duration) {
 	known := len(n.mesh.Known())
 	if len(n.view.Members) == known && 2*agreeing > known && n.env.Wall().UnixMilli() > fresh.Earliest {
 		n.env.Log.Warn("setting the mesh clock to the time that most wall clocks agree on", "by_seconds", wallError/1000)
-		n.clock.Correct(now, wallError)
+		n.sendUp(now, n.clock.Corrected(now, wallError).Append([]byte{wire.KindClock}))
 	}
 }
 
 // followClock takes the host's time. A node that has run while its island was off joins
 // with no election, and so must tell the host that it knows better.
-func (n *Node) followClock(now time.Duration, host fresh.Reading) {
-	if own, better := n.clock.Follow(now, host); better {
+func (n *Node) followClock(now time.Duration, p fresh.Proof, first bool) {
+	if first {
+		n.clock.NewHost()
+	}
+	// The route's figure leaves queues out, and a proof's age is quicker to follow a shorter path.
+	if n.route.usable && n.elector.Open() {
+		n.clock.NoteWay(min(n.route.roundTrip, now-p.AsOf) / 2)
+	}
+	if own, better := n.clock.Follow(now, p.MeshTime); better {
 		n.sendUp(now, own.Append([]byte{wire.KindClock}))
 	}
 }

@@ -19,7 +19,7 @@ func readCSV(text *bufio.Reader, head []byte, opts Options, each func(Row) error
 	_, _ = text.Discard(h.end) // it has been peeked at
 	body := &lineEnds{text: text, bareCR: h.bareCR}
 	h.padded = h.padded || opts.Trim
-	for r := newCSVReader(body, h.separator, h.padded); ; {
+	for r, first := newCSVReader(body, h.separator, h.padded), true; ; {
 		var row Row
 		cells, err := r.Read()
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -34,13 +34,18 @@ func readCSV(text *bufio.Reader, head []byte, opts Options, each func(Row) error
 			if err := h.change(h.line+line, cells, opts); err != nil {
 				return err
 			}
+			first = true
+			continue
+		} else if first && h.areTags(cells) {
+			opts.Note(fmt.Sprintf("line %d has the columns' tags, and is left out; if it is data, move it down", h.line+line))
+			first = false
 			continue
 		} else if row = h.row(cells); h.escape >= 0 && body.cutAt(r.InputOffset()) {
 			row = Row{Line: line, Problem: "the export ends in the middle of this row; if it is whole, add a line end"}
 		} else {
 			row.Line, row.unended = line, body.cutAt(r.InputOffset())
 		}
-		row.Line += h.line
+		row.Line, first = row.Line+h.line, false
 		if err := each(row); err != nil {
 			return err
 		}

@@ -16,6 +16,8 @@ const separators = ",;\t|"
 var (
 	lineEnd = regexp.MustCompile(`\r*\n|\r|$`)
 	quoted  = regexp.MustCompile(`"[^"]*"`)
+	// columnTag is a hashtag, perhaps with attributes, as in "#loc +name".
+	columnTag = regexp.MustCompile(`^\s*#[A-Za-z]\w*(\s*\+[A-Za-z]\w*)*\s*$`)
 	// wrapped is a row whose quoted cells may hold line ends.
 	wrapped = regexp.MustCompile(`^([^"\r\n]|"[^"]*")*`)
 )
@@ -85,6 +87,12 @@ func (h *header) isHeader(cells []string, opts Options) bool {
 		return false
 	}
 	return h.escape < 0 || len(cells) != len(h.names) || next.escape >= 0 || !filled(cells[h.escape]) && next.key != h.key
+}
+
+// areTags finds a row of HXL hashtags, which relief groups put under a header. An export has none, and may have such keys and values.
+func (h *header) areTags(cells []string) bool {
+	isData := func(cell string) bool { return filled(cell) && !columnTag.MatchString(cell) }
+	return h.escape < 0 && !slices.ContainsFunc(cells, isData)
 }
 
 // change reads the rows from here on by another header. It refuses one that could

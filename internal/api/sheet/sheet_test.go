@@ -194,3 +194,19 @@ func TestOpenACellThatWasCutIsTaken(t *testing.T) {
 	}
 	t.Skip("open: 12 is taken for 1250")
 }
+
+func TestOnlyARowOfTagsUnderTheHeaderIsLeftOut(t *testing.T) {
+	for file, want := range map[string]string{
+		"key,by,value\n#loc+name,,#capacity +beds\nPier,x,12\n":      "[Pier 12]",
+		"key,value\nPier,12\nkey,value\n\n#loc,#capacity\nMill,30\n": "[Pier 12 Mill 30]",
+		"key,value\n#loc,#capacity\n#ward,#north\n":                  "[#ward #north]",
+		"key,value\nPier,12\n#ward,#north\n":                         "[Pier 12 #ward #north]",
+		"key,value\n#ward,12\n":                                      "[#ward 12]",
+		"key,value\n#1,#2\n":                                         "[#1 #2]",
+		"\ufeffkey,value,atoll_escape\n#ward,#north,\n":              "[#ward #north]",
+	} {
+		if got, err := read(file, Options{}); err != nil || fmt.Sprint(got) != want {
+			t.Errorf("%q gave %q, %v", file, got, err)
+		}
+	}
+}

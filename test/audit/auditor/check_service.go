@@ -156,7 +156,7 @@ func (o *op) failed() bool {
 // serves checks that a whole mesh at rest refuses nothing.
 func (c *checker) serves() {
 	for _, o := range c.Ops {
-		if p := c.during(o, mergeTime); p != nil && p.whole() && o.Cmd != "once" {
+		if p := c.during(o, mergeTime); p != nil && p.whole() && o.Cmd != "once" && !c.stillMerging(p, o) {
 			c.timely("serves", o.Node, o.Start, o.End, !o.failed(), o)
 		}
 	}

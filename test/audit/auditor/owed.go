@@ -36,7 +36,8 @@ type ledger struct {
 	served   [][]time.Duration // by node: when it began the reads that it served
 	shown    map[string][]sighting
 	holdings map[*op][]holding
-	calm     []span // the mesh was whole and unstrained, and had merged
+	rested   map[time.Duration]time.Duration // restFrom, by the start of each whole phase
+	calm     []span                          // the mesh was whole and unstrained, and had merged
 }
 
 // A sighting is a node showing a value.
@@ -49,7 +50,7 @@ func (c *checker) openLedger() {
 	nodes := len(c.Nodes)
 	c.ledger = ledger{
 		partings: make([][][]parting, nodes), tenures: make([][]span, nodes), served: make([][]time.Duration, nodes),
-		shown: map[string][]sighting{}, holdings: map[*op][]holding{},
+		shown: map[string][]sighting{}, holdings: map[*op][]holding{}, rested: map[time.Duration]time.Duration{},
 	}
 	for n := range nodes {
 		for reader := range nodes {
@@ -73,14 +74,18 @@ func (c *checker) openLedger() {
 		}
 	}
 	for _, p := range c.Phases {
-		if !p.whole() || p.Strained {
+		if !p.whole() {
 			continue
 		}
-		if from := c.restFrom(p.From); from <= p.To {
+		from := c.restFrom(p.From)
+		if c.rested[p.From] = from; !p.Strained && from <= p.To {
 			c.calm = append(c.calm, span{from, p.To})
 		}
 	}
 }
+
+// stillMerging says whether some node had yet to end a merge when o began, in a whole phase.
+func (c *checker) stillMerging(p *phase, o *op) bool { return o.Start < c.rested[p.From] }
 
 // restFrom gives the time by which a mesh that was made whole had come to rest, and every node had merged.
 func (c *checker) restFrom(whole time.Duration) time.Duration {

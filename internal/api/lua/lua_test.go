@@ -189,11 +189,9 @@ func TestScriptsInARowDrawOtherNumbers(t *testing.T) {
 	}
 }
 
-// An expected failure: see journal/bugs/scripts-differed-from-lua.md.
-func TestOpenALastDigitDiffersFromRedis(t *testing.T) {
-	const valkeys, ours = "-0.85220084976718879", "-0.85220084976718891"
-	if reply, _ := run(compiled(t, "return ('%.17g'):format(math.sin(1e22))"), testSteps); !strings.Contains(string(reply), ours) {
-		t.Fatalf("got %q, which is not the known difference from %s", reply, valkeys)
+func TestTheSineOfAHugeAngleIsRedissToTheLastDigit(t *testing.T) {
+	const valkeys = "-0.85220084976718879"
+	if reply, _ := run(compiled(t, "return ('%.17g'):format(math.sin(1e22))"), testSteps); !strings.Contains(string(reply), valkeys) {
+		t.Fatalf("got %q, want %s", reply, valkeys)
 	}
-	t.Skipf("open: got %s, want %s", ours, valkeys)
 }

@@ -24,7 +24,7 @@ func mathLibrary() *table {
 		},
 	}
 	for name, f := range map[string]func(float64) float64{
-		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt,
+		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": func(x float64) float64 { return steady(math.Sqrt(x), x, x) },
 		"deg": func(x float64) float64 { return x / (math.Pi / 180) }, "rad": func(x float64) float64 { return x * (math.Pi / 180) },
 	} {
 		functions[name] = func(a arguments) []value { return list(f(a.number(0))) }
@@ -32,7 +32,17 @@ func mathLibrary() *table {
 	for name, f := range map[string]func(float64) float64{
 		"exp": exp, "log": log, "log10": log10, "sin": sin, "cos": cos, "tan": tan, "asin": asin, "acos": acos, "atan": atan, "sinh": sinh, "cosh": cosh, "tanh": tanh,
 	} {
-		functions[name] = func(a arguments) []value { a.spend(preciseSteps); return list(f(a.number(0))) }
+		functions[name] = func(a arguments) []value {
+			x := a.number(0)
+			if math.Abs(x) > largeAngle {
+				a.spend(largeAngleSteps)
+			}
+			a.spend(preciseSteps)
+			if math.IsNaN(x) {
+				return list(x)
+			}
+			return list(f(x))
+		}
 	}
 	functions["mod"] = functions["fmod"]
 	return library(functions, field{"pi", math.Pi}, field{"huge", math.Inf(1)})

@@ -204,19 +204,32 @@ type operator struct {
 func operatorOf(sign string) operator {
 	switch sign {
 	case "+":
-		return operator{"__add", func(a, b float64) float64 { return a + b }}
+		return operator{"__add", func(a, b float64) float64 { return steady(a+b, a, b) }}
 	case "-":
-		return operator{"__sub", func(a, b float64) float64 { return a - b }}
+		return operator{"__sub", func(a, b float64) float64 { return steady(a-b, a, b) }}
 	case "*":
-		return operator{"__mul", func(a, b float64) float64 { return a * b }}
+		return operator{"__mul", func(a, b float64) float64 { return steady(a*b, a, b) }}
 	case "/":
-		return operator{"__div", func(a, b float64) float64 { return a / b }}
+		return operator{"__div", func(a, b float64) float64 { return steady(a/b, a, b) }}
 	case "%":
-		return operator{"__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }}
+		return operator{"__mod", func(a, b float64) float64 { return steady(a-float64(math.Floor(a/b)*b), a, b) }}
 	case "^":
 		return operator{"__pow", pow}
 	}
 	return operator{"__unm", func(a, _ float64) float64 { return -a }}
+}
+
+// steady gives a result that is not a number the sign that an x86 processor would, since a script can print that.
+func steady(result, a, b float64) float64 {
+	switch {
+	case !math.IsNaN(result):
+		return result
+	case math.IsNaN(a):
+		return a
+	case math.IsNaN(b):
+		return b
+	}
+	return math.Copysign(result, -1)
 }
 
 func (m *machine) compute(op operator, a, b value) value {

@@ -1,9 +1,16 @@
 package lua
 
-import "math"
+import (
+	"math"
+	"math/big"
+	"sync"
+
+	"atoll/internal/data/trig"
+)
 
 // Redis's scripts use the C library, whose functions nearly always give the nearest float64. Go's can be a few
 // digits off, which math.floor turns into another whole number. So these work with twice the precision.
+// They use only steps that give the same bits on every processor, which most of package math does not.
 
 // A wide is the sum of two numbers, the second too small to change the first.
 type wide struct{ hi, lo float64 }
@@ -74,32 +81,58 @@ func expParts(a wide) (rest wide, power int) {
 }
 
 func wideExp(a wide) float64 {
-	if !(math.Abs(a.hi) < 800) {
-		return math.Exp(a.hi)
+	switch {
+	case a.hi < -800:
+		return 0
+	case !(a.hi < 800):
+		return a.hi + math.Inf(1)
 	}
 	rest, power := expParts(a)
 	return math.Ldexp(one.plus(rest).hi, power)
 }
 
-// wideLog corrects Go's result by one step of Newton's method.
+// wideLog corrects a rough result by one step of Newton's method.
 func wideLog(x float64) wide {
 	part, power := math.Frexp(x)
 	if part < math.Sqrt2/2 {
 		part, power = 2*part, power-1
 	}
-	guess := math.Log(part)
+	ratio, guess := (part-1)/(part+1), 0.0
+	for n := 23.0; n > 0; n -= 2 {
+		guess = math.FMA(guess, ratio*ratio, 2/n)
+	}
+	guess = float64(guess * ratio)
 	rest := series(wide{guess, 0}, wide{guess, 0}, 1, 1)
 	return sumOf(guess, wide{part - 1, 0}.minus(rest).hi/part).plus(ln2.times(wide{float64(power), 0}))
 }
 
-// ordinary is false for the numbers that a function treats as special cases, in which Go agrees with C.
+// ordinary is false for the numbers that a function treats as special cases.
 func ordinary(x float64) bool { return x != 0 && math.Abs(x) <= math.MaxFloat64 }
 
 func exp(x float64) float64 { return wideExp(wide{x, 0}) }
 
+func expm1(x float64) float64 {
+	if !(math.Abs(x) < 100) || x == 0 {
+		return math.Copysign(exp(x)-1, x)
+	}
+	rest, power := expParts(wide{x, 0})
+	scale := wide{math.Ldexp(1, power), 0}
+	return rest.times(scale).plus(scale.minus(one)).hi
+}
+
+func specialLog(x float64) float64 {
+	switch {
+	case x == 0:
+		return math.Inf(-1)
+	case x < 0:
+		return math.NaN()
+	}
+	return x
+}
+
 func log(x float64) float64 {
 	if x < 0 || !ordinary(x) {
-		return math.Log(x)
+		return specialLog(x)
 	}
 	return wideLog(x).hi
 }
@@ -107,7 +140,7 @@ func log(x float64) float64 {
 // log10 rounds at the same steps as the C library's, which is not always to the nearest.
 func log10(x float64) float64 {
 	if x < 0 || !ordinary(x) {
-		return math.Log(x)
+		return specialLog(x)
 	}
 	part, power := math.Frexp(x)
 	if power > 0 {
@@ -119,56 +152,114 @@ func log10(x float64) float64 {
 }
 
 func pow(x, y float64) float64 {
-	rough := math.Pow(x, y)
-	if !ordinary(x) || !ordinary(y) || math.IsNaN(rough) || y == 2 || math.Abs(y) > 1e30 {
-		return rough
+	size, sign := math.Abs(x), 1.0
+	if math.Abs(y) < 1<<53 && math.Abs(math.Mod(y, 2)) == 1 {
+		sign = x
 	}
-	return math.Copysign(wideExp(wideLog(math.Abs(x)).times(wide{y, 0})), rough)
+	switch {
+	case y == 0 || x == 1 || x == -1 && math.IsInf(y, 0):
+		return 1
+	case y == 2:
+		return x * x
+	case math.IsNaN(x) || math.IsNaN(y) || x < 0 && ordinary(x) && y != math.Floor(y):
+		return math.NaN()
+	case size == 1:
+		return math.Copysign(1, sign)
+	case ordinary(x) && math.Abs(y) <= 1e30:
+		return math.Copysign(wideExp(wideLog(size).times(wide{y, 0})), sign)
+	case size > 1 == (y > 0):
+		return math.Copysign(math.Inf(1), sign)
+	}
+	return math.Copysign(0, sign)
+}
+
+const (
+	// Past largeAngle, halfPi has too few digits. turnBits are enough for any float64, and take largeAngleSteps.
+	largeAngle      = 1e15
+	turnBits        = 1280
+	largeAngleSteps = 100
+)
+
+// longHalfPi is by the method of Gauss and Legendre, which doubles the digits in each round.
+var longHalfPi = sync.OnceValue(func() *big.Float {
+	long := func(x float64) *big.Float { return big.NewFloat(x).SetPrec(turnBits) }
+	a, b, t := long(1), long(0).Sqrt(long(0.5)), long(0.5)
+	for round := range 10 {
+		mean := long(0).Quo(long(0).Add(a, b), long(2))
+		step := long(0).Sub(a, mean)
+		t.Sub(t, step.SetMantExp(step.Mul(step, step), round+1))
+		a, b = mean, long(0).Sqrt(b.Mul(a, b))
+	}
+	return a.Quo(a.Mul(a, b), t)
+})
+
+// reduce gives what is left of an angle after the nearest whole number of quarter turns, and the last two bits of that number.
+func reduce(x float64) (left wide, quarters int64) {
+	if math.Abs(x) <= largeAngle {
+		whole, left := math.Round(x/halfPi[0]), wide{x, 0}
+		for _, part := range halfPi {
+			left = left.minus(productOf(whole, part))
+		}
+		return left, int64(whole) & 3
+	}
+	turned := new(big.Float).SetPrec(turnBits).Quo(big.NewFloat(x), longHalfPi())
+	whole, _ := new(big.Float).Add(turned, big.NewFloat(math.Copysign(0.5, x))).Int(nil)
+	turned.Mul(turned.Sub(turned, new(big.Float).SetInt(whole)), longHalfPi())
+	left.hi, _ = turned.Float64()
+	left.lo, _ = turned.Sub(turned, big.NewFloat(left.hi)).Float64()
+	return left, whole.And(whole, big.NewInt(3)).Int64()
 }
 
 func sinCos(x float64) (sin, cos wide) {
-	quarters, a := math.Round(x/halfPi[0]), wide{x, 0}
-	for _, part := range halfPi {
-		a = a.minus(productOf(quarters, part))
-	}
+	a, quarters := reduce(x)
 	square := a.times(a).negated()
 	sin, cos = series(a, square, 1, 2), series(one, square, 0, 2)
-	for range int64(quarters) & 3 {
+	for range quarters {
 		sin, cos = cos, sin.negated()
 	}
 	return sin, cos
 }
 
-// ofAngle leaves to Go an angle so large that halfPi has too few digits for it.
-func ofAngle(rough func(float64) float64, exact func(sin, cos wide) float64) func(float64) float64 {
+// ofAngle makes a function of an angle. If it is odd, it keeps the sign of a zero.
+func ofAngle(odd bool, exact func(sin, cos wide) float64) func(float64) float64 {
 	return func(x float64) float64 {
-		if !ordinary(x) || math.Abs(x) > 1e15 {
-			return rough(x)
+		switch {
+		case math.IsInf(x, 0) || math.IsNaN(x):
+			return math.NaN()
+		case x == 0 && odd:
+			return x
 		}
 		return exact(sinCos(x))
 	}
 }
 
 var (
-	sin = ofAngle(math.Sin, func(sin, _ wide) float64 { return sin.hi })
-	cos = ofAngle(math.Cos, func(_, cos wide) float64 { return cos.hi })
-	tan = ofAngle(math.Tan, func(sin, cos wide) float64 { return sin.over(cos.hi).times(wide{1, -cos.lo / cos.hi}).hi })
+	sin = ofAngle(true, func(sin, _ wide) float64 { return sin.hi })
+	cos = ofAngle(false, func(_, cos wide) float64 { return cos.hi })
+	tan = ofAngle(true, func(sin, cos wide) float64 { return sin.over(cos.hi).times(wide{1, -cos.lo / cos.hi}).hi })
 )
 
-// angleOf turns the point back by Go's result, and adds the little that is left.
+// angleOf turns the point back by a rough result, and adds the little that is left.
 func angleOf(y, x wide) float64 {
-	guess, length := math.Atan2(y.hi, x.hi), math.Hypot(y.hi, x.hi)
-	if !ordinary(guess) || !(length > 1e-200 && length < 1e300) {
+	guess, length := trig.Atan2(y.hi, x.hi), trig.Hypot(y.hi, x.hi)
+	if math.IsNaN(guess) {
+		return math.NaN()
+	}
+	if math.Abs(guess) < 1e-200 || !ordinary(length) {
 		return guess
 	}
 	sin, cos := sinCos(guess)
 	return guess + y.times(cos).minus(x.times(sin)).hi/length
 }
 
-func atan2(y, x float64) float64 { return angleOf(wide{y, 0}, wide{x, 0}) }
-func atan(x float64) float64     { return atan2(x, 1) }
-func asin(x float64) float64     { return angleOf(wide{x, 0}, otherSide(x)) }
-func acos(x float64) float64     { return angleOf(otherSide(x), wide{x, 0}) }
+func atan2(y, x float64) float64 {
+	_, power := math.Frexp(max(math.Abs(y), math.Abs(x))) // so that the squares are in range
+	return angleOf(wide{math.Ldexp(y, -power), 0}, wide{math.Ldexp(x, -power), 0})
+}
+
+func atan(x float64) float64 { return atan2(x, 1) }
+func asin(x float64) float64 { return angleOf(wide{x, 0}, otherSide(x)) }
+func acos(x float64) float64 { return angleOf(otherSide(x), wide{x, 0}) }
 
 // otherSide is that of a right triangle whose longest is 1.
 func otherSide(x float64) wide { return sumOf(1, -x).times(sumOf(1, x)).root() }
@@ -185,7 +276,7 @@ func halfExp(x float64) float64 {
 
 func sinh(x float64) float64 {
 	size := math.Abs(x)
-	switch t := math.Expm1(size); {
+	switch t := expm1(size); {
 	case size < 0x1p-28:
 		return x
 	case size < 1:
@@ -199,11 +290,11 @@ func sinh(x float64) float64 {
 func cosh(x float64) float64 {
 	switch x = math.Abs(x); {
 	case x < math.Ln2/2:
-		t := math.Expm1(x)
+		t := expm1(x)
 		return 1 + t*t/(2*(1+t))
 	case x < farOut:
 		t := exp(x)
-		return t/2 + 0.5/t
+		return float64(t/2) + 0.5/t
 	}
 	return halfExp(x)
 }
@@ -211,8 +302,8 @@ func cosh(x float64) float64 {
 func tanh(x float64) float64 {
 	size := math.Abs(x)
 	if size >= 1 {
-		return math.Copysign(1-2/(math.Expm1(2*size)+2), x)
+		return math.Copysign(1-2/(expm1(2*size)+2), x)
 	}
-	t := math.Expm1(-2 * size)
+	t := expm1(-2 * size)
 	return math.Copysign(-t/(t+2), x)
 }

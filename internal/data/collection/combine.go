@@ -71,7 +71,7 @@ func (r *run) sift(first part, others []part) (members []scored) {
 		if !slices.ContainsFunc(others, func(p part) bool {
 			other, has := p.byName.Get(name)
 			if has {
-				score = r.aggregate(score, other*p.weight)
+				score = r.aggregate(score, float64(other*p.weight))
 			}
 			return has == (r.Combine == Difference)
 		}) {

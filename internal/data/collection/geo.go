@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"atoll/internal/data/trig"
 	"atoll/internal/data/wire"
 )
 
@@ -72,14 +73,18 @@ func (p Point) Geohash() string {
 	return string(text)
 }
 
+// radians is rounded, so that no processor fuses it with a sum.
+func radians(degrees float64) float64 { return float64(degrees * degree) }
+
 // Distance is in metres, on a sphere.
 func (p Point) Distance(to Point) float64 {
-	across := math.Sin((to.Longitude*degree - p.Longitude*degree) / 2)
+	from, until := radians(p.Latitude), radians(to.Latitude)
+	across := trig.Sin((radians(to.Longitude) - radians(p.Longitude)) / 2)
 	if across == 0 {
-		return earthRadius * math.Abs(to.Latitude*degree-p.Latitude*degree)
+		return earthRadius * math.Abs(until-from)
 	}
-	up := math.Sin((to.Latitude*degree - p.Latitude*degree) / 2)
-	return 2 * earthRadius * math.Asin(min(math.Sqrt(up*up+math.Cos(p.Latitude*degree)*math.Cos(to.Latitude*degree)*across*across), 1))
+	up := trig.Sin((until - from) / 2)
+	return 2 * earthRadius * trig.Asin(min(math.Sqrt(float64(up*up)+float64(trig.Cos(from)*trig.Cos(until)*across*across)), 1))
 }
 
 // An Area is a circle, a box or a polygon.
@@ -128,8 +133,8 @@ func (a *Area) bounds() (least, most Point) {
 	}
 	up, across := a.Height/2/earthRadius/degree, 180.0
 	south, north := max(a.Centre.Latitude-up, -MaxLatitude), min(a.Centre.Latitude+up, MaxLatitude)
-	if sine := math.Sin(min(a.Width/4/earthRadius, math.Pi/2)) / math.Cos(max(-south, north)*degree); sine < 1 {
-		across = 2 * math.Asin(sine) / degree
+	if sine := trig.Sin(min(a.Width/4/earthRadius, math.Pi/2)) / trig.Cos(radians(max(-south, north))); sine < 1 {
+		across = 2 * trig.Asin(sine) / degree
 	}
 	return Point{a.Centre.Longitude - across, south}, Point{a.Centre.Longitude + across, north}
 }

@@ -1,15 +1,15 @@
 package collection
 
-import "math"
+import "atoll/internal/data/trig"
 
 // Enclose makes a the polygon with these corners. Its sides are straight in degrees, and distances are from its middle.
 func (a *Area) Enclose(corners []Point) {
 	var x, y, z float64
 	for _, p := range corners {
-		up, level := math.Sincos(p.Latitude * degree)
-		x, y, z = x+level*math.Cos(p.Longitude*degree), y+level*math.Sin(p.Longitude*degree), z+up
+		level, around := trig.Cos(radians(p.Latitude)), radians(p.Longitude)
+		x, y, z = x+float64(level*trig.Cos(around)), y+float64(level*trig.Sin(around)), z+trig.Sin(radians(p.Latitude))
 	}
-	a.Corners, a.Unit, a.Centre = corners, 1, Point{math.Atan2(y, x) / degree, math.Atan2(z, math.Hypot(x, y)) / degree}
+	a.Corners, a.Unit, a.Centre = corners, 1, Point{trig.Atan2(y, x) / degree, trig.Atan2(z, trig.Hypot(x, y)) / degree}
 }
 
 // encloses counts the sides that a line from p to the east crosses.

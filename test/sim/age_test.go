@@ -9,6 +9,7 @@ import (
 
 	"atoll/internal/data/session"
 	"atoll/test/drill/scenario"
+	"atoll/test/testpace"
 )
 
 var ageSplits = flag.Int("splits", 60, "how many splits and merges TestAge runs, with a host restart for every ten")
@@ -32,6 +33,7 @@ links:
 
 // Sites drop several times an hour for months. What each epoch leaves behind must level off.
 func TestAge(t *testing.T) {
+	testpace.Long(t)
 	t.Parallel()
 	sc, err := scenario.Parse([]byte(fiveSites))
 	if err != nil {

@@ -27,6 +27,7 @@ func onSeeds(t *testing.T, mesh string, o Options, script func(b bench), seeds .
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer mustShowItsBug(t)
 	o.Log = logWriter()
 	for n := range scriptSeeds() {
 		seeds = append(seeds, *firstSeed+n)

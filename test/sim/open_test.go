@@ -5,8 +5,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,9 +24,24 @@ import (
 // -open is off so that CI passes. Turn it on to work on a known issue.
 var failOpen = flag.Bool("open", false, "let the expected failures fail their tests")
 
+// bugShown says, by the name of a test that expects a failure, whether any of its seeds has shown it.
+var bugShown sync.Map
+
+// mustShowItsBug is for the end of a test's seeds.
+func mustShowItsBug(t *testing.T) {
+	if shown, expected := bugShown.LoadAndDelete(t.Name()); expected && shown == false {
+		t.Error("no seed shows this bug: if it is mended, make this an ordinary test and take it off the known issues")
+	}
+}
+
 // expectFailure reports a broken promise that is a known issue.
 func (b bench) expectFailure(broken bool, format string, args ...any) {
 	b.t.Helper()
+	if test := path.Dir(b.t.Name()); broken {
+		bugShown.Store(test, true)
+	} else {
+		bugShown.LoadOrStore(test, false)
+	}
 	switch text := fmt.Sprintf(format, args...); {
 	case !broken:
 		b.t.Log("held:", text)
@@ -158,8 +175,8 @@ func TestOpenSidesPartUnderConstantFlapping(t *testing.T) {
 }
 
 // The two bursts would fill the link for 17 s in all, and the writes stop 8 s after the second.
-// Most seeds take over 20 s, and one in six misses the 30 s. In the control the links have 8 Mbit/s.
-func TestOpenAMergeCrawlsOverAThinLossyLink(t *testing.T) {
+// A rare seed takes most of the 30 s.
+func TestAMergeEndsInTimeOverAThinLossyLink(t *testing.T) {
 	const mesh = `
 name: chain
 seed: 1
@@ -174,7 +191,7 @@ links:
 `
 	o := light()
 	o.Roles = []cache.Role{cache.RoleKeeper}
-	withControl(t, mesh, o, func(b bench, thin bool) (bool, string) {
+	script := func(b bench, thin bool) {
 		if !thin {
 			b.Do("{do: link, name: ab, mbit: 8}")
 			b.Do("{do: link, name: bc, mbit: 8}")
@@ -203,8 +220,13 @@ links:
 		b.RunUntil(3*mergeLimit, b.identical)
 		took := b.now - quiet
 		b.Mend()
-		return took > mergeLimit, fmt.Sprint("the nodes agreed after ", took)
-	})
+		if took > mergeLimit {
+			b.t.Error("the nodes agreed after", took)
+		}
+	}
+	t.Parallel()
+	t.Run("thin", func(t *testing.T) { onSeeds(t, mesh, o, func(b bench) { script(b, true) }) })
+	t.Run("wide", func(t *testing.T) { onSeeds(t, mesh, o, func(b bench) { script(b, false) }) })
 }
 
 // A storm has a fault beside a link of 1 Mbit/s that is not full.

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"atoll/test/drill/scenario"
+	"atoll/test/testpace"
 )
 
 var scenarioName = flag.String("scenario", "demo", "the scenario that TestScenario plays")
 
 // TestScenario plays a drill's network and events, at about its rate of writes.
 func TestScenario(t *testing.T) {
+	testpace.Long(t)
 	t.Parallel()
 	sc, err := scenario.Load(*scenarioName)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -44,5 +45,12 @@ func VirtualTime() {
 	for _, thread := range threads { // later ones inherit it
 		id, _ := strconv.Atoi(thread.Name())
 		_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0) // only a help
+	}
+}
+
+// Long leaves a test out of test/quick.
+func Long(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too long for -short")
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/data/session"
 	"atoll/internal/storage/store"
+	"atoll/test/testpace"
 )
 
 var histories = flag.Uint64("histories", 1500, "how many random histories of a collection to merge")
@@ -114,6 +115,7 @@ func randomWrite(r *rand.Rand, types []record.Type, value string) []record.Op {
 
 // Three sites write one key, and merge in pairs. Then their batches must give one result in any order, and however often each comes.
 func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
+	testpace.Long(t)
 	t.Parallel()
 	seeds := []uint64{2227, 9288, 20409, 26382} // a replaced member came back and went again; a new hash had an old field; an empty set came back; a stray was not listed
 	const doubting = 1 << 32                    // from this seed on, each DEL follows an uncertain write

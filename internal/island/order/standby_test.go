@@ -7,6 +7,7 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/test/testpace"
 )
 
 // bulky is a batch of one record of the largest size.
@@ -37,6 +38,7 @@ func (f *office) show() {
 }
 
 func TestAStandbyHandsOverATailOfAnyLength(t *testing.T) {
+	testpace.Long(t)
 	for _, load := range []float64{maxTailLoad, 1} {
 		f := newOffice(t, 2, epoch.Parent{})
 		records := f.fillTail(load)
@@ -75,6 +77,7 @@ func tiny(seq uint64) record.Batch {
 }
 
 func TestAStandbyThatRefusesAProposalSeals(t *testing.T) {
+	testpace.Long(t)
 	f := newOffice(t, 1)
 	f.fillTail(1)
 	total := f.increment()

@@ -18,6 +18,7 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 	"atoll/internal/storage/store"
+	"atoll/test/testpace"
 )
 
 func streamOp(command string) record.Op {
@@ -126,6 +127,7 @@ func (f *follower) read(s logSite, count int) (any bool) {
 
 // Three sites add, remove and consume, and merge in whole or in part. In the end every reader has had every entry that is left.
 func TestEveryReaderGetsEveryEntryOfAStream(t *testing.T) {
+	testpace.Long(t)
 	t.Parallel()
 	seeds := []uint64{3675, 4185, 7860, 12127} // rare ones, in which a trim or a DEL has taken part of the graph
 	for seed := range *histories / 6 {

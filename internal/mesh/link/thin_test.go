@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"atoll/test/testpace"
 )
 
 // fedPair has carried a feed between two sites for long enough to know its rate.
@@ -33,6 +35,7 @@ func said(what string, nodes ...*node) (times int) {
 }
 
 func TestALinkLeavesAThinPathUntilItHasMended(t *testing.T) {
+	testpace.Long(t)
 	for name, spoil := range map[string]func(*medium){
 		"a quarter of the feed": func(m *medium) { m.mbit = 1 },
 		"most of the feed":      func(m *medium) { m.mbit = 3 },

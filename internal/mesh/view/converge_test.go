@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"atoll/test/testpace"
 )
 
 var (
@@ -42,6 +44,7 @@ func TestTwoNodes(t *testing.T) {
 
 // Which adverts share a round is chance, so this takes ten seeds for each of -seeds.
 func TestIslandReturnsInOnePieceWithFreshNotices(t *testing.T) {
+	testpace.Long(t)
 	t.Parallel()
 	for seed := range uint64(10 * *seeds) {
 		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) { returnInOnePiece(t, seed+1) })

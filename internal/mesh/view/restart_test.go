@@ -3,11 +3,14 @@ package view
 import (
 	"testing"
 	"time"
+
+	"atoll/test/testpace"
 )
 
 // All who can reach a dead site probe all of it, and its nodes probe all of them when they start.
 // Each probe that gets through makes a link that nobody wants.
 func TestASiteThatRestartsIsNotMobbed(t *testing.T) {
+	testpace.Long(t)
 	t.Parallel()
 	const size, others = 46, 120
 	n := newNetwork(t, 3, []int{size, others}, []medium{radio(0, 1, 24*ms)}).boot()

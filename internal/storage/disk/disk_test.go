@@ -13,6 +13,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/storage/disk"
 	"atoll/test/sim/memfs"
+	"atoll/test/testpace"
 )
 
 const logName = "log-0000000001"
@@ -142,6 +143,7 @@ func TestEveryCutThatLosesAnEntryIsNoticed(t *testing.T) {
 }
 
 func TestACutIsNoticedInAFrameThatOutgrewTheRoomAhead(t *testing.T) {
+	testpace.Long(t)
 	for _, size := range []int{4040, 5000} { // the first leaves no room for the next head
 		whole := memfs.New(1)
 		writeLog(whole, 3, size)

@@ -3,6 +3,8 @@ package main
 import (
 	"path"
 	"testing"
+
+	"atoll/test/testpace"
 )
 
 func TestEveryBugStillCompiles(t *testing.T) {
@@ -21,6 +23,7 @@ func TestEveryBugStillCompiles(t *testing.T) {
 }
 
 func TestEachScriptCatchesItsBug(t *testing.T) {
+	testpace.Long(t)
 	t.Chdir("../../..")
 	found := 0
 	for _, b := range bugs {

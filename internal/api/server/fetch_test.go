@@ -90,7 +90,7 @@ func TestEveryReadWorksOnACache(t *testing.T) {
 		"ATOLL.GET k", "{value new version "+f.store.Inspect([]byte("k")).Version+" conflicts :1}",
 		"ATOLL.CONFLICTS k", "[{value old ...", "ATOLL.PEEK k", "{value new age_ms :9}", "ATOLL.PEEK lost", "-STALE no keeper")
 	c.send("INFO atoll")
-	if info := c.reply(); strings.Contains(info, "fingerprint") || !strings.Contains(info, "atoll_settled:1\r\natoll_host_reads:5\r\n") {
+	if info := c.reply(); strings.Contains(info, "fingerprint") || !strings.Contains(info, "atoll_settled:1\r\natoll_merging:0\r\natoll_host_reads:5\r\n") {
 		t.Fatal(info)
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"atoll/test/drill/meshtest"
 )
 
-// The folder's three peers never come, so they hold the feature level back until they are forgotten.
-func TestAnOldFolderHonoursItsTokenAndThenTakesDeadlines(t *testing.T) {
+// The folder's three peers never come, and no command waits for them.
+func TestAnOldFolderHonoursItsTokenAndTakesDeadlines(t *testing.T) {
 	for _, name := range []string{"format4-final", "format5"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,8 +42,7 @@ func TestAnOldFolderHonoursItsTokenAndThenTakesDeadlines(t *testing.T) {
 			}
 
 			u := user{t, old.Options().Addr}
-			u.expectFailure("upgrade or forget these nodes: a-1, b-0, b-1", "set", "key0", "v", "--ttl", "1h")
-			u.run("forget", "a-1", "b-0", "b-1")
+			u.await("Yet to be upgraded: a-1, b-0, b-1.", "status")
 			eventually(t, "a deadline", func() bool { return added.Expire(ctx, "key12", time.Hour).Val() })
 			if got := added.Get(ctx, "key12").Val(); got != "126" || added.TTL(ctx, "key12").Val() < time.Minute {
 				t.Errorf("key12 is %q, for %v", got, added.TTL(ctx, "key12").Val())

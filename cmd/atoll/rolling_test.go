@@ -130,7 +130,7 @@ func TestARollingUpgradeFailsNoWrite(t *testing.T) {
 	}
 
 	install(next, inTouch...)
-	at("mill-1").await("The feature level waits for the upgrade of: camp-0, camp-1.", "status")
+	at("mill-1").await("Yet to be upgraded: camp-0, camp-1.", "status")
 	at("mill-1").expect(fmt.Sprintf("level %d of %d; this node can still go back", old, old+1), "status")
 	install(present, "base-0")
 	totals := load.answers(inTouch...)

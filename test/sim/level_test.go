@@ -140,16 +140,16 @@ func TestACarriedFileRaisesNoLevelOverOlderNodes(t *testing.T) {
 	})
 }
 
-// foundSiteAApart begins anew with the rest on this release, and site a on the next.
-func (b bench) foundSiteAApart() {
+// foundSiteAApart begins anew with site a on a later release than the rest.
+func (b bench) foundSiteAApart(later level.Release) {
 	site, home := b.machines[:2], b.machines[2:]
 	b.Do("{do: split, sides: [[a], [rest]]}")
 	b.killAll(b.machines...)
 	for _, m := range b.machines {
 		m.Disk = memfs.New(b.rand.Uint64())
 	}
-	site[0].release, site[1].release = nextRelease, nextRelease
-	if err := errors.Join(home[0].found(), member.FoundAs(nextRelease, site[0].Disk, site[0].ID, secret)); err != nil {
+	site[0].release, site[1].release = later, later
+	if err := errors.Join(home[0].found(), member.FoundAs(later, site[0].Disk, site[0].ID, secret)); err != nil {
 		b.t.Fatal(err)
 	}
 	b.startAll(scenario.DiskKept, b.machines...)
@@ -169,7 +169,7 @@ func TestALinkFromASiteFoundedApartSplitsNoMeshInItsUpgrade(t *testing.T) {
 	t.Parallel()
 	for _, linkedFirst := range []bool{false, true} {
 		unjudged(t, pairAndThree, idle(), func(b bench) {
-			if b.foundSiteAApart(); linkedFirst {
+			if b.foundSiteAApart(nextRelease); linkedFirst {
 				b.Do("{do: heal}")
 			}
 			b.install(nextRelease, "b-0")
@@ -191,19 +191,6 @@ func TestALinkFromASiteFoundedApartSplitsNoMeshInItsUpgrade(t *testing.T) {
 			}
 		})
 	}
-}
-
-// See journal/bugs/carried-file-split-an-upgrade.md.
-func TestOpenASiteFoundedApartHasItsOwnHostUntilAnUpgradeEnds(t *testing.T) {
-	t.Parallel()
-	unjudged(t, pairAndThree, idle(), func(b bench) {
-		b.foundSiteAApart()
-		b.install(nextRelease, "b-0")
-		b.Do("{do: heal}")
-		b.Run(20 * time.Second)
-		grants := b.grantsOf("lock", "a-0", "b-2")
-		b.expectFailure(grants == 2, "%d linked sites granted a lock", grants)
-	})
 }
 
 func TestASiteThatWasForgottenForTheLevelTakesFilesOnceItIsUpgraded(t *testing.T) {

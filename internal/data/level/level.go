@@ -14,51 +14,11 @@ import (
 // Each includes those below it. A mesh from release 0.3 or earlier has level 0.
 type Level uint8
 
-// A Feature may be used once the mesh has its level.
+// A Feature may be used once the mesh has its level. This release has none that waits, since it links to no earlier one.
 type Feature struct {
 	Name  string
 	Level Level
 }
-
-// The features that wait for a level.
-var (
-	Expiry      = Feature{"expiry", 1}
-	Users       = Feature{"a change of users", 1}
-	Freeing     = Feature{"freeing deleted keys", 1}
-	Stock       = Feature{"a stock", 1}
-	Collections = Feature{"a hash, set, sorted set or stream", 1}
-	Revival     = Feature{"bringing a renewed collection back whole", 2}
-	Dates       = Feature{"merging a stream's groups by the order of their commands", 2}
-	FineScores  = Feature{"counting a score with over 17 decimals", 2}
-	Windows     = Feature{"adding up counts that began after different deadlines", 2}
-	Scripts     = Feature{"a script", 1}
-	Foundings   = Feature{"a stock's founding", 2}
-	Bystanders  = Feature{"settling a stock without its caches", 2}
-	WideOps     = Feature{"a transaction of over 1,024 keys and members", 2}
-	RankedRuns  = Feature{"taking back all of an ID's second run", 2}
-	StrictFloor = Feature{"a strict floor", 2}
-	Traces      = Feature{"word of the rows and IDs that a site has saved over a thin link", 2}
-	Vacating    = Feature{"emptying a collection of which a split keeps some rows away", 2}
-	WholeRows   = Feature{"sending the changed rows of a collection over a thin link", 2}
-	Doubts      = Feature{"wide authors, and values that are pinned above a write in doubt", 2}
-	Sparing     = Feature{"keeping what a closed connection replaces", 2}
-	Groups      = Feature{"a transaction, or a command that edits or copies a value,", 1}
-	Offsite     = Feature{"holding an OK until another site has the write", 2}
-	Reordering  = Feature{"restoring a value that a wrong clock has made lose", 2}
-	Chores      = Feature{"a head that a chore has written", 2}
-	Delays      = Feature{"keeping the host while a link is only delayed", 2}
-	Vouching    = Feature{"telling a restarted node that a split is real", 2}
-	NodeNames   = Feature{"the name of a restored conflict's node", 2}
-	IDMessages  = Feature{"telling an ID's command by its messages too", 2}
-	Listings    = Feature{"listing conflicts otherwise than release 0.4.0", 2}
-	Rosters     = Feature{"asking for the rows of a collection in a merge", 2}
-)
-
-// These change how users travel and are stored. Below their level, that is done as before.
-var (
-	FetchedUsers = Feature{"fetching users behind the view", 2}
-	OwnPasswords = Feature{"a rule that stands for each node's own password", 2}
-)
 
 // A Release is what one build of the program can speak and read.
 type Release struct {
@@ -69,7 +29,7 @@ type Release struct {
 }
 
 // This is the running program.
-var This = Release{OldestWire: 6, NewestWire: 7, Needs: 1, Reads: 2}
+var This = Release{OldestWire: 8, NewestWire: 8, Needs: 3, Reads: 3}
 
 // Wire returns the newest wire version that two releases share.
 func (r Release) Wire(other Release) (version uint8, ok bool) {

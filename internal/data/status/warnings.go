@@ -136,10 +136,10 @@ var rules = []rule{
 				when(s.Merging, "Another island has joined, and its writes are still coming."))
 		}},
 	{"far_host", Notice, "The node with the most RAM is host. To move it to the site that writes most, start a node there with a higher --ram-gib.", farHost},
-	{"level_held", Notice, "New kinds of data wait until those nodes are upgraded and in touch. If one is retired for good, run: atoll forget NODE",
+	{"level_held", Notice, "Upgrade them, a site at a time. They leave this list once they are in touch again. If one is retired for good, run: atoll forget NODE",
 		func(s *Status) string {
 			id := func(id string) string { return id }
-			return naming("The feature level waits for the upgrade of: ", s.Level.Older, id) + naming("The feature level is rising, and waits for word from: ", s.Level.Unbound, id)
+			return naming("Yet to be upgraded: ", s.Level.Older, id) + naming("The feature level is rising, and waits for word from: ", s.Level.Unbound, id)
 		}},
 	{"unmirrored", Notice, "Stop no node until that has passed; atoll status --wait says when.",
 		func(s *Status) string {

@@ -41,7 +41,7 @@ const (
 // The causes given to Handler.Refused.
 var (
 	ErrSecret       = errors.New("the peer has another mesh's secret")
-	ErrVersion      = errors.New("the peer speaks another wire version")
+	ErrVersion      = errors.New("the peer speaks another wire version; upgrade whichever has the older release")
 	ErrOutdated     = errors.New("this node's release is too old for the mesh's feature level; upgrade it, and keep its folder, whose data will then merge")
 	ErrPeerOutdated = errors.New("the peer's release is too old for the mesh's feature level; upgrade it")
 	ErrDuplicateID  = errors.New("another live process has this node's ID")

@@ -39,16 +39,12 @@ func (n *Node) wireLevel(now time.Duration) (err error) {
 		Send: func(peer string, msg []byte) { n.links.Send(peer, link.Control, msg) },
 		Rose: func(now time.Duration, l level.Level) {
 			n.env.Log.Info("the mesh has a new feature level", "level", l)
-			n.useLevel(now, l)
+			n.links.Require(now, l)
 		}})
 	if err == nil {
-		n.useLevel(now, n.Level().Mesh)
+		n.links.Require(now, n.Level().Mesh)
 	}
 	return err
-}
-
-func (n *Node) useLevel(now time.Duration, l level.Level) {
-	n.links.Require(now, l)
 }
 
 // admitsLevel is false if a peer's higher level would cut older nodes out of this island. A stranger has never waited for them.

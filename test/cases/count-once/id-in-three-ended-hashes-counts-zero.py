@@ -1,32 +1,24 @@
 """An ID that three islands have run counts in none, if one island's count has expired or was deleted.
 
-Usage: [OLD_ATOLL=ATOLL_0.4.0] FILE ATOLL_BINARY [--control]
+Usage: FILE ATOLL_BINARY [--control]
 
 Promises: A28 (an ID counts once after the merge), A36.
 Trigger: three islands run one ATOLL.ONCE HINCRBY, and the hash then ends in one of them. It is a race in a small merge, so there are three.
-With OLD_ATOLL, one node stays on that release, which keeps the feature level at 1.
 Cause: a correction rests on a field whose head has yet to come.
 In the control only one island runs the IDs.
 """
 
-import os
 from collections import Counter
 
 from lib.islands import Islands
-from lib.byhand import World, judge, settle
+from lib.byhand import World, judge
 from lib.case import sleep
 
 ENDS = {"expires": ["PEXPIRE", 300], "deleted": ["DEL"]}
 
 
 def test(world: World, control: bool) -> tuple[bool, str]:
-    new, world.binary = world.binary, os.environ.get("OLD_ATOLL", world.binary)
     mesh = Islands(world, "abc")
-    for node in mesh.nodes[:-1] * (new != world.binary):
-        node.stop()
-        node.binary = new
-        node.start()
-        settle(mesh.nodes)
     apps = {site: mesh.app(site) for site in "abc"}
     sleep(3)  # The feature level rises.
     totals: Counter[tuple[str, str]] = Counter()

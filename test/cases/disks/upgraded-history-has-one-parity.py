@@ -3,13 +3,14 @@
 Promise: docs/internals/storage.md (since format 7, a second parity mends any two bad runs).
 Cause: only HistoryFile.takeParities works out the second parity of an old file, at a start, and only at feature level 2.
 The level rises after the upgrade's last start, so checkpoints lack it until the node is started once more.
---control restarts the nodes once more before the checkpoint. OLD_ATOLL names release 0.4.0.
+--control restarts the nodes once more before the checkpoint.
 """
 
 import os
 from pathlib import Path
 
 from lib.byhand import Node, World, judge, settle, split
+from lib.releases import release, upgrade
 from lib.case import need, sleep, within
 from lib.resp import Conn
 
@@ -32,7 +33,7 @@ def checkpoint(nodes: list[Node]) -> None:
 
 
 def test(world: World, control: bool) -> tuple[bool, str]:
-    nodes = world.mesh("abcd", "--role", "keeper", binary=os.environ["OLD_ATOLL"])
+    nodes = world.mesh("abcd", "--role", "keeper", binary=release("0.4.0"))
     split(nodes[:2], nodes[2:])
     sleep(5)
     for node in nodes[::2]:
@@ -43,12 +44,7 @@ def test(world: World, control: bool) -> tuple[bool, str]:
     Conn(nodes[0].resp).pipeline([("SET", key, 1) for key in KEYS])
     checkpoint(nodes)
     for _ in range(1 + control):
-        for node in nodes:
-            node.stop()
-            node.binary = world.binary
-            node.start()
-        settle(nodes)
-        need(30, "no level 2", lambda: all("feature level 2" in n.cli("status").stdout for n in nodes))
+        upgrade(world, nodes)
         checkpoint(nodes)
     for node in nodes:
         node.stop(9)

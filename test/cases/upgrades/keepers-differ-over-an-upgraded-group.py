@@ -2,33 +2,29 @@
 
 Promises: B13, B14, streams.md ("DESTROY also beats the other side's reads, even later ones"); equal stores give one atoll_fingerprint.
 A fix caused it; 0.4.0 holds.
-Trigger: a group is made before the last node is upgraded, and the north's host stays. In a split the south
+Trigger: a group is made under release 0.4.0. In a split the south
 destroys the group, and then the north reads. The fingerprints still differ after restarts.
 Cause: Coder.isPlain (internal/data/record/plain.go) does not ask isBase. So a store's cell drops the base of an
 amended row that is not dated, and the read passes for a new write of the group.
-In the control the group is made after the upgrade. OLD_ATOLL names release 0.4.0.
+In the control the group is made after the upgrade.
 """
 
-import os
 
 from lib.islands import Islands, info
+from lib.releases import release, upgrade
 from lib.byhand import World, judge, settle, split
 from lib.case import sleep
 
 
 def test(world: World, control: bool) -> tuple[bool, str]:
-    new, world.binary = world.binary, os.environ["OLD_ATOLL"]
+    new, world.binary = world.binary, release("0.4.0")
     mesh = Islands(world)
     mesh.app("n")("XADD", "jobs", "*", "what", "fire")
-    for node in mesh.nodes:
-        if node is mesh.nodes[-1] and not control:
-            sleep(8)  # for the first node to be the host again
-            mesh.app("n")("XGROUP", "CREATE", "jobs", "g", 0)
-        node.stop()
-        node.binary = new
-        node.start()
-        settle(mesh.nodes)
-    sleep(4)  # for the feature level to rise
+    if not control:
+        mesh.app("n")("XGROUP", "CREATE", "jobs", "g", 0)
+    world.binary = new
+    upgrade(world, mesh.of("n"))
+    upgrade(world, mesh.of("s"), joins=mesh.of("n"))
     north, south = mesh.app("n"), mesh.app("s")
     if control:
         north("XGROUP", "CREATE", "jobs", "g", 0)

@@ -1,27 +1,22 @@
 #!/usr/bin/env python3
 """In an upgrade, a node of 0.4.0 lists a member's conflict that an upgraded node of its island does not list.
 
-Usage: OLD_ATOLL=ATOLL_0.4.0 FILE ATOLL_BINARY [--control]
+Usage: FILE ATOLL_BINARY [--control]
 
-Promises: A34, B15, O55 (an island's nodes give the same histories; mixed releases work together).
+Promises: A34, B15, O55 (an island's nodes give the same histories).
 Trigger: one side changes a member, and the key expires there. The other removes the member, and deletes the key.
-In the control all nodes run 0.4.0.
+The first side is upgraded in that split, and the second after it. In the control all nodes run 0.4.0.
 Cause: Head.Lost compared deleted and expired writes apart, at any feature level. Release 0.4.0 takes them for rivals.
 """
 
-import os
 
 from lib.byhand import World, judge, settle, split
+from lib.releases import release, upgrade
 from lib.case import sleep, within
 
 
 def test(world: World, control: bool) -> tuple[bool, str]:
-    nodes = a, b, c, d = world.mesh("abcd", "--beacons=false", binary=os.environ["OLD_ATOLL"])
-    for node in [] if control else [c, d]:
-        node.stop()
-        node.binary = world.binary
-        node.start()
-        settle(nodes)
+    nodes = a, b, c, d = world.mesh("abcd", "--beacons=false", binary=release("0.4.0"))
     boards = [f"board:{i}" for i in range(10)]  # a host's tidying settles a few in time
     for board in boards:
         a.ask("ZADD", board, 1, "ann")
@@ -29,6 +24,8 @@ def test(world: World, control: bool) -> tuple[bool, str]:
     split([a, b], [c, d])
     settle([a, b])
     settle([c, d])
+    if not control:
+        upgrade(world, [c, d])
     for board in boards:
         c.ask("ZINCRBY", board, 1, "ann")
         c.ask("PEXPIRE", board, 300)
@@ -38,6 +35,8 @@ def test(world: World, control: bool) -> tuple[bool, str]:
         a.ask("DEL", board)
     sleep(1)
     split()
+    if not control:
+        upgrade(world, [a, b], joins=[c, d])
     settle(nodes)
     sleep(3)
 

@@ -1,27 +1,24 @@
 #!/usr/bin/env python3
 """In an upgrade, a node of 0.4.0 lacks a field's conflict that an upgraded node of its island lists.
 
-Usage: OLD_ATOLL=ATOLL_0.4.0 FILE ATOLL_BINARY [--control]
+Usage: FILE ATOLL_BINARY [--control]
 
-Promises: A34, O55 (an island's nodes give the same histories; mixed releases work together).
-Trigger: one side restores a field's loser, while the other deletes the hash and counts that field anew. In the control all nodes are upgraded.
+Promises: A34, O55 (an island's nodes give the same histories).
+Trigger: one side restores a field's loser, while the other deletes the hash and counts that field anew. The upgrade comes after that, or first in the control.
 Cause, by reading: State.losers lists an archived loser that outranks the winner (hiddenSince), at any feature level. Release 0.4.0 hides it.
 """
 
-import os
 
 from lib.byhand import World, judge, settle, split
+from lib.releases import release, upgrade
 from lib.case import sleep, within
 from lib.resp import as_map
 
 
 def test(world: World, control: bool) -> tuple[bool, str]:
-    nodes = a, b, c, d = world.mesh("abcd", "--beacons=false", binary=os.environ["OLD_ATOLL"])
-    for node in nodes if control else [a, b]:
-        node.stop()
-        node.binary = world.binary
-        node.start()
-        settle(nodes)
+    nodes = a, b, c, d = world.mesh("abcd", "--beacons=false", binary=release("0.4.0"))
+    if control:
+        upgrade(world, nodes)
 
     def apart(far: list[str], near: list[str]) -> None:
         split([a, b], [c, d])
@@ -40,6 +37,7 @@ def test(world: World, control: bool) -> tuple[bool, str]:
     c.ask("HINCRBY", "ward", "cots", 1)
     settle(nodes)
     apart(["HINCRBY ward beds 20", f"ATOLL.RESTORE ward {version}"], ["DEL ward", "HINCRBY ward beds 30"])
+    upgrade(world, nodes)
 
     def losers() -> list[list[str]]:
         return [[as_map(entry)["value"] for entry in node.ask("ATOLL.CONFLICTS", "ward")] for node in nodes]

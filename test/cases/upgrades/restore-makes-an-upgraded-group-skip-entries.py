@@ -1,17 +1,16 @@
 #!/usr/bin/env python3
-"""A plain restore at level 2 makes a live group skip entries, if the group was rewound or made anew before the upgrade.
+"""A plain restore makes a live group skip entries, if the group was rewound or made anew before the upgrade.
 
-Usage: OLD_ATOLL=ATOLL_0.4.0 FILE ATOLL_BINARY [--control]
+Usage: FILE ATOLL_BINARY [--control]
 
 Promises: O32, A81 (a plain restore changes no present value; a group delivers each entry at least once).
 Trigger: the groups go back to 0 under release 0.4.0. In the control they do so after the upgrade.
 Cause, by reading: only a CREATE or SETID at level 2 gives a group a round. So the backup's "read" rows count for an older group.
 """
 
-import os
 
-from lib.byhand import Node, World, judge, settle
-from lib.case import need
+from lib.byhand import Node, World, judge
+from lib.releases import release, upgrade
 
 
 def go_back(node: Node) -> None:
@@ -21,7 +20,7 @@ def go_back(node: Node) -> None:
 
 
 def test(world: World, control: bool) -> tuple[bool, str]:
-    nodes = world.mesh("abc", "--beacons=false", binary=os.environ["OLD_ATOLL"])
+    nodes = world.mesh("abc", "--beacons=false", binary=release("0.4.0"))
     first, groups = nodes[0], ("rewound", "remade")
     first.ask("XADD", "jobs", "*", "n", 1)
     for group in groups:
@@ -29,12 +28,7 @@ def test(world: World, control: bool) -> tuple[bool, str]:
     first.cli("backup", "backup.atoll").check_returncode()
     if not control:
         go_back(first)
-    for node in nodes:
-        node.stop()
-        node.binary = world.binary
-        node.start()
-        settle(nodes)
-    need(20, "the level did not rise", lambda: first.status()["level"]["mesh"] >= 2)
+    upgrade(world, nodes)
     if control:
         go_back(first)
     first.cli("restore", "backup.atoll").check_returncode()

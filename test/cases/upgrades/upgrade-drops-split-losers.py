@@ -1,23 +1,22 @@
 #!/usr/bin/env python3
 """A split that is merged after an upgrade keeps its losers for the whole --history-age.
 
-Usage: FILE ATOLL [--control]. OLD_ATOLL names release 0.1.0. The split outlasts the old --history-age. The control's does not.
+Usage: FILE ATOLL [--control]. The mesh begins on release 0.2.0. The split outlasts the old --history-age. The control's does not.
 """
 
-import os
 import time
 
 from lib.byhand import World, judge, settle, split
+from lib.releases import release
 from lib.case import SetupError
 from lib.twosites import losers, part
 
-OLD = os.environ.get("OLD_ATOLL", "atoll-0.1.0")
 SITES = {"a": ["--site", "hq"], "b": ["--site", "hq"], "c": ["--site", "pier"], "d": ["--site", "pier"]}
 
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:
-    nodes = world.mesh("abcd", "--history-age", "1h" if control else "8s", binary=OLD, each=SITES)
+    nodes = world.mesh("abcd", "--history-age", "1h" if control else "8s", binary=release("0.2.0"), each=SITES)
     hq, pier = nodes[:2], nodes[2:]
     part(hq, pier)
     hq[0].ask("SET", "beds", "first")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After an upgrade, and with no --history-age, the loser of a new split is listed.
 
-Usage: FILE ATOLL [--control]. OLD_ATOLL names release 0.1.0. Under it a cut-off site restarts with wall clocks that are a year ahead.
+Usage: FILE ATOLL [--control]. The mesh begins on release 0.2.0. Under it a cut-off site restarts with wall clocks that are a year ahead.
 They are put right before the upgrade. The control leaves them right throughout.
 """
 
@@ -9,9 +9,9 @@ import os
 import time
 
 from lib.byhand import World, judge, settle, split
+from lib.releases import release
 from lib.twosites import losers, part
 
-OLD = os.environ.get("OLD_ATOLL", "atoll-0.1.0")
 SITES = {"a": ["--site", "hq"], "b": ["--site", "hq"], "c": ["--site", "pier"], "d": ["--site", "pier"]}
 
 
@@ -25,7 +25,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
 
     set_pier_clocks("0s")
     each = {name: flags + ["--clock-offset-file", offset] * (name in "cd") for name, flags in SITES.items()}
-    nodes = world.mesh("abcd", "--history-age", "10s", binary=OLD, each=each)
+    nodes = world.mesh("abcd", "--history-age", "10s", binary=release("0.2.0"), each=each)
     hq, pier = nodes[:2], nodes[2:]
 
     def make_conflict(key: str) -> None:

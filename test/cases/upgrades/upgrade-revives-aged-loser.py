@@ -1,23 +1,22 @@
 #!/usr/bin/env python3
 """A loser that --history-age has removed stays removed after an upgrade.
 
-Usage: FILE ATOLL [--control]. OLD_ATOLL names release 0.1.0. The control restarts the old program.
+Usage: FILE ATOLL [--control]. The mesh begins on release 0.2.0. The control restarts the old program.
 """
 
-import os
 import time
 
 from lib.byhand import World, judge, settle, split
+from lib.releases import release
 from lib.case import SetupError
 from lib.twosites import losers, part
 
-OLD = os.environ.get("OLD_ATOLL", "atoll-0.1.0")
 SITES = {"a": ["--site", "hq"], "b": ["--site", "hq"], "c": ["--site", "pier"], "d": ["--site", "pier"]}
 
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:
-    nodes = world.mesh("abcd", "--history-age", "12s", binary=OLD, each=SITES)
+    nodes = world.mesh("abcd", "--history-age", "12s", binary=release("0.2.0"), each=SITES)
     hq, pier = nodes[:2], nodes[2:]
     part(hq, pier)
     hq[0].ask("SET", "beds", "first")
@@ -33,7 +32,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     for node in nodes:
         node.stop()
     for node in nodes:
-        node.binary = OLD if control else world.binary
+        node.binary = release("0.2.0") if control else world.binary
         node.start()
     settle(nodes)
     lists = [losers(node, "beds") for node in nodes]

@@ -36,7 +36,7 @@ def test(world: World, control: bool) -> tuple[bool, str]:
     install(release(), site)
     codes = [node.process.wait(30) for node in site]
     said = Path(site[0].dir + ".log").read_text().splitlines()[-1]
-    if 0 in codes or "format version" not in said or before != [files(node) for node in site]:
+    if 0 in codes or "open the data folder" not in said or before != [files(node) for node in site]:
         return True, f"expected a refusal that changes nothing; the exits were {codes}, and one said {said!r}"
 
     for node in site:

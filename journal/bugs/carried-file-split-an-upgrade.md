@@ -19,3 +19,5 @@
 Counting absent nodes for good was rejected on paper. A site that was written off has no word of the others' releases, so it could never return through a gateway that it had not met.
 
 **Left.** The site that was founded apart keeps its own host until the upgrade ends (`TestOpenASiteFoundedApartHasItsOwnHostUntilAnUpgradeEnds`). No fix is possible: old nodes cannot read its records, and a link that is refused looks to each side like a split. Upgraded nodes that are cut off from every old one still join it.
+
+**Closed in 0.6.0,** which [links to no earlier release](../decisions/one-set-of-rules.md). Upgraded nodes are never in an island with old ones, so such a site joins them at once (`TestASiteFoundedApartJoinsTheUpgradedNodesAtOnce`, `upgrades/site-founded-apart-joins-an-upgrade`). A later release that runs beside this one would have the same limit again.

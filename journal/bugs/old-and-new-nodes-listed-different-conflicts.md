@@ -21,3 +21,5 @@
 **Cost.** Until the level rises, upgraded nodes have those two bugs of 0.4.0. An expired member under a string is listed until then, and no longer.
 
 **Left.** A new host gives a lost count from nothing an era, and lists a set's beaten adds that 0.4.0 overlooks. Upgraded nodes list them so at once, and old ones once they are archived. Both rules keep a value from being lost, so neither was gated (`TestOpenALostCountHasAnotherVersionThanInTheLastRelease`).
+
+**Closed in 0.6.0,** which [links to no earlier release](../decisions/one-set-of-rules.md), so an island has one way to list conflicts (`TestAnUpgradeIsASplitAndAMerge`). The fix above and its Go tests are gone. The two cases now upgrade by sites.

@@ -8,20 +8,18 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/record/recordtest"
 	"atoll/internal/island/order"
 )
 
 // fillHash gives a new hash so many fields of the largest size.
 func (f *fake) fillHash(key string, fields int) {
-	b, open := record.NewBuilder(frontier.Dot{Origin: 2, Seq: 1}), record.OpenOp(record.TypeHash, []byte(key), fields)
-	var row record.State
+	b, hash := record.NewBuilder(frontier.Dot{Origin: 2, Seq: 1}), recordtest.NewCollection{Type: record.TypeHash, Key: []byte(key)}
 	for i := range fields {
-		op := record.Op{Key: record.AppendRowKey(nil, record.TypeHash, open.Key, fmt.Sprint(i)), Value: make([]byte, record.MaxValueBytes)}
-		row, _, _ = record.State{}.Apply(op, record.Write{Dot: b.Next()})
-		b.Add(op.Key, row, nil)
+		row, state := hash.Row(fmt.Sprint(i), make([]byte, record.MaxValueBytes), b.Next())
+		b.Add(row, state, nil)
 	}
-	head, _ := record.State{}.WithRows(&open, row.Event().In(record.TypeHash), false, record.Write{Dot: b.Next()})
-	b.Add(open.Key, head, nil)
+	b.Add(hash.Key, hash.Head(b.Next()), nil)
 	batch := b.Finish()
 	f.store.Apply(batch)
 	f.held.Store(new(f.Held().Add(batch.Range)))

@@ -5,6 +5,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/record/recordtest"
 	"atoll/internal/storage/store"
 )
 
@@ -12,7 +13,9 @@ import (
 func TestAHeadThatCameAheadSparesNoRecordOfItsRows(t *testing.T) {
 	far := record.Write{Dot: frontier.Dot{Origin: 2, Seq: 9}, Stamp: 1}
 	text, _, _ := record.State{}.Apply(record.Op{}, far)
-	head, _ := record.State{}.WithRows(&record.Op{}, record.MemberAdded, false, far)
+	set := recordtest.NewCollection{Type: record.TypeSet}
+	set.Row("member", nil, frontier.Dot{Origin: 2, Seq: 8})
+	head := set.Head(far.Dot)
 	lacked := frontier.Of(frontier.Range{Origin: 2, First: 1, Last: 9})
 	for name, state := range map[string]record.State{"string": text, "set": head} {
 		s, batch, keys := store.New(), record.NewBuilder(frontier.Dot{Origin: 1, Seq: 1}), [][]byte{[]byte(name)}

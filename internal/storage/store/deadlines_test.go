@@ -58,7 +58,7 @@ func TestSweepsFindJustTheOverdueKeys(t *testing.T) {
 				t.Fatalf("at %d a sweep gave %q", now, found)
 			}
 			for _, key := range found {
-				marker, _ := s.State(key).End(record.Clock{Now: now}, s.next)
+				marker, _, _ := s.State(key).End(record.Clock{Now: now}, s.next)
 				s.log(key, marker)
 			}
 		}
@@ -74,7 +74,7 @@ func TestAnEndedValueGivesItsMemoryBack(t *testing.T) {
 		s.do(record.Op{Key: fmt.Append(nil, "session:", i), Value: make([]byte, 1000), Timing: record.At, Delta: 600})
 	}
 	for key := range s.want {
-		marker, _ := s.State([]byte(key)).End(record.Clock{Now: 600}, s.next)
+		marker, _, _ := s.State([]byte(key)).End(record.Clock{Now: 600}, s.next)
 		s.log([]byte(key), marker)
 	}
 	if got := s.Stats(); got.Keys != 0 || got.Tombstones != 5000 || got.Bytes > 5000*100 {

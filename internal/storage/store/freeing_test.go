@@ -40,8 +40,11 @@ func (n *twin) log(key []byte, entry func(s *Store) (record.State, []record.Sibl
 
 func (n *twin) write(op record.Op, now int64) {
 	clock := record.Clock{Now: now}
-	if record.Due(n.freeing.State(op.Key).Deadline(), now) {
-		n.log(op.Key, func(s *Store) (record.State, []record.Sibling) { return s.State(op.Key).End(clock, n.next) })
+	if record.Due(n.freeing.State(op.Key).Due(), now) {
+		n.log(op.Key, func(s *Store) (record.State, []record.Sibling) {
+			next, hidden, _ := s.State(op.Key).End(clock, n.next)
+			return next, hidden
+		})
 	}
 	op.On(clock)
 	n.log(op.Key, func(s *Store) (record.State, []record.Sibling) {

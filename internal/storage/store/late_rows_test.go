@@ -7,18 +7,18 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
+	"atoll/internal/data/record/recordtest"
 )
 
 func TestARowThatComesBehindItsHeadIsAChangeOfItsKey(t *testing.T) {
 	for kind := record.TypeHash; kind < record.Types; kind++ {
-		open, b := record.OpenOp(kind, []byte("ward"), 1), record.NewBuilder(frontier.Dot{Origin: 1, Seq: 1})
-		op := record.Op{Key: record.AppendRowKey(nil, kind, open.Key, "beds"), Value: []byte("1")}
-		row, _, _ := record.State{}.Apply(op, record.Write{Dot: b.Next()})
-		b.Add(op.Key, row, nil)
-		head, _ := record.State{}.WithRows(&open, row.Event().In(kind), false, record.Write{Dot: b.Next()})
-		b.Add(open.Key, head, nil)
+		ward, b := recordtest.NewCollection{Type: kind, Key: []byte("ward")}, record.NewBuilder(frontier.Dot{Origin: 1, Seq: 1})
+		key, row := ward.Row("beds", []byte("1"), b.Next())
+		b.Add(key, row, nil)
+		head := ward.Head(b.Next())
+		b.Add(ward.Key, head, nil)
 		whole, carrier := b.Finish(), record.NewBuilder(frontier.Dot{Origin: 2, Seq: 1})
-		carrier.Add(open.Key, head, nil)
+		carrier.Add(ward.Key, head, nil)
 
 		s, q := New(), Query{Listing: Changes, Match: glob.NewSet("*"), Limit: 100}
 		changes(s, &q)
@@ -34,15 +34,14 @@ func TestARowThatComesBehindItsHeadIsAChangeOfItsKey(t *testing.T) {
 }
 
 func TestASearchFindsAKeyWhoseRowHasComeBehindItsHead(t *testing.T) {
-	open, b := record.OpenOp(record.TypeHash, []byte("ward"), 1), record.NewBuilder(frontier.Dot{Origin: 1, Seq: 1})
-	op := record.Op{Key: record.AppendRowKey(nil, record.TypeHash, open.Key, "beds"), Value: []byte("1")}
-	row, _, _ := record.State{}.Apply(op, record.Write{Dot: b.Next()})
-	b.Add(op.Key, row, nil)
-	head, _ := record.State{}.WithRows(&open, row.Event().In(record.TypeHash), false, record.Write{Dot: b.Next()})
+	ward, b := recordtest.NewCollection{Type: record.TypeHash, Key: []byte("ward")}, record.NewBuilder(frontier.Dot{Origin: 1, Seq: 1})
+	key, row := ward.Row("beds", []byte("1"), b.Next())
+	b.Add(key, row, nil)
+	head := ward.Head(b.Next())
 	ofRow := b.Finish()
 	for _, origin := range []frontier.Origin{1, 2} { // the head has overtaken the row in its own log, or was carried in another
 		ahead := record.NewBuilder(frontier.Dot{Origin: origin, Seq: 2})
-		ahead.Add(open.Key, head, nil)
+		ahead.Add(ward.Key, head, nil)
 		s, had := New(), frontier.Of(frontier.Range{Origin: origin, First: 2, Last: 2})
 		s.Apply(ahead.Finish())
 		s.Mark(had)

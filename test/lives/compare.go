@@ -1,0 +1,171 @@
+package lives
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Rows is the number of rows that a history uses: a string, two fields of a hash, and two members of a sorted set.
+const Rows = rows
+
+// A Product is another implementation of one key on some islands. Times are milliseconds, and a deadline of 0 is none.
+type Product interface {
+	// Put is SET, HSET or ZADD, and Add an increment. The deadline counts if the write makes the key.
+	Put(at, row int, amount int64, now, deadline int)
+	Add(at, row int, amount int64, now, deadline int)
+	Remove(at, row, now int)
+	Delete(at, now int)
+	Expire(at, now, deadline int)
+
+	// Merge brings all that another island has. Cut brings only its head and one row.
+	Merge(at, from, now int)
+	Cut(at, from, row, now int)
+	ChangeHost(at int)
+	RunChores(at, now int)
+	Read(at, now int) Answer
+}
+
+// An Answer is what apps get of the key. Each write's amount is one bit, so a value names its writes.
+type Answer struct {
+	Values    [Rows]int64
+	Deadline  int
+	Conflicts int64
+	Version   string
+}
+
+// A comparison runs a product beside the model.
+type comparison struct {
+	*world
+	product  Product
+	amounts  map[int]int64     // by the number of a command
+	versions []string          // the last that each island gave
+	named    map[string]Answer // what each version has stood for
+	// A read has the host log what has expired, so some histories read only after commands.
+	readsAlways bool
+}
+
+// Explore runs a random history on a product, with chores, cut merges and a heal. It gives "", or a short history that goes wrong.
+func Explore(seed int, build func(islands int) Product) string {
+	many := 3 + seed/48%4/3
+	steps, eager := randomSteps(seed, many)
+	hub := seed / 192 % many
+	for round := range 2 * (many - 1) {
+		steps = append(steps, meet(hub, (hub+1+round%(many-1))%many)...)
+	}
+	differs := func(steps []step) string { return compare(build(many), many, steps, eager, seed/12%4 != 0) }
+	if differs(steps) == "" {
+		return ""
+	}
+	steps = shortest(steps, func(less []step) bool { return differs(less) != "" })
+	return fmt.Sprintf("%s, after %v (seed %d; chores at each step: %v)", differs(steps), steps, seed, eager)
+}
+
+func compare(p Product, many int, steps []step, eager, readsAlways bool) string {
+	c := comparison{newWorld(many, eager), p, map[int]int64{}, make([]string, many), map[string]Answer{}, readsAlways}
+	for _, s := range steps {
+		if fault := c.take(s); fault != "" {
+			return fault
+		}
+	}
+	for at := range many {
+		if fault := c.read(at); fault != "" {
+			return fault
+		}
+	}
+	return ""
+}
+
+func (c *comparison) take(s step) string {
+	if fault := c.do(s); fault != "" {
+		return "the model: " + fault
+	}
+	switch s.is {
+	case cmd:
+		c.command(s)
+	case merge:
+		c.product.Merge(s.at, s.from, c.now)
+	case cut:
+		c.product.Cut(s.at, s.from, s.row, c.now)
+	case newHost:
+		c.product.ChangeHost(s.at)
+	case tidy:
+		c.product.RunChores(s.at, c.now)
+	}
+	for at := range c.isles {
+		if at != s.at && s.is != wait {
+			continue
+		}
+		reads := c.readsAlways || s.is == cmd
+		if reads {
+			if fault := c.read(at); fault != "" {
+				return fault
+			}
+		}
+		if !c.eager {
+			continue
+		}
+		if c.product.RunChores(at, c.now); reads {
+			if fault := c.read(at); fault != "" {
+				return fault + " after chores"
+			}
+		}
+	}
+	return ""
+}
+
+func (c *comparison) command(s step) {
+	deadline := 0
+	if s.ttl < forever {
+		deadline = c.now + s.ttl
+	}
+	amount := int64(1) << len(c.amounts)
+	if s.do <= add && c.wrote {
+		c.amounts[len(c.log)-1] = amount
+	}
+	switch s.do {
+	case put:
+		c.product.Put(s.at, s.row, amount, c.now, deadline)
+	case add:
+		c.product.Add(s.at, s.row, amount, c.now, deadline)
+	case rem:
+		c.product.Remove(s.at, s.row, c.now)
+	case del:
+		c.product.Delete(s.at, c.now)
+	case expire:
+		c.product.Expire(s.at, c.now, deadline)
+	}
+}
+
+func (c *comparison) sum(writes set) (total int64) {
+	for _, id := range each(writes) {
+		total += c.amounts[id]
+	}
+	return total
+}
+
+// read holds the product to the oracle, as check does the design.
+func (c *comparison) read(at int) string {
+	got, oracle := c.product.Read(at, c.now), c.oracle(c.knows[at])
+	want := Answer{Deadline: oracle.deadline % forever}
+	for row, value := range oracle.value {
+		want.Values[row] = c.sum(value)
+	}
+	shows := Answer{Values: got.Values, Deadline: got.Deadline}
+	unlisted := c.sum(oracle.lost&^union(oracle.value[:]...)) &^ got.Conflicts
+	earlier, known := c.named[got.Version]
+	name, last := 'a'+at, c.versions[at]
+	c.versions[at], c.named[got.Version] = got.Version, shows
+	switch {
+	case shows != want:
+		return fmt.Sprintf("%c shows %v until %d, and the oracle %v until %d", name, got.Values, got.Deadline, want.Values, want.Deadline)
+	case unlisted != 0 && c.isles[at].whole():
+		return fmt.Sprintf("%c does not list %d", name, unlisted)
+	case got.Conflicts&^c.sum(c.everLost) != 0:
+		return fmt.Sprintf("%c lists %d, which never lost", name, got.Conflicts&^c.sum(c.everLost))
+	case got.Version != "" && got.Version < last:
+		return fmt.Sprintf("%c's version has fallen from %s to %s", name, last, got.Version)
+	case known && got.Version != "" && !slices.Equal(earlier.Values[:], shows.Values[:]):
+		return fmt.Sprintf("%c gives version %s to %v, and it has named %v", name, got.Version, shows.Values, earlier.Values)
+	}
+	return ""
+}

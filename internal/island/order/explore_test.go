@@ -1,0 +1,204 @@
+package order
+
+import (
+	"flag"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+	"atoll/test/lives"
+)
+
+var (
+	explored  = flag.Int("explored", 4000, "how many of the model's histories to run on the sequencer and the store")
+	firstSeed = flag.Int("first-history", 0, "the seed of the first of those")
+)
+
+func TestTheSequencerAndTheStoreAgreeWithTheModel(t *testing.T) {
+	t.Parallel()
+	const parts = 32
+	var found atomic.Int32
+	for part := range parts {
+		t.Run(fmt.Sprint(part), func(t *testing.T) {
+			t.Parallel()
+			for n := part; n < *explored && found.Load() < 10; n += parts {
+				if fault := lives.Explore(*firstSeed+n, newIslands); fault != "" {
+					t.Error(fault)
+					found.Add(1)
+				}
+			}
+		})
+	}
+}
+
+// islands are the product as the model's explorer drives it. Each is a host with its store.
+type islands struct {
+	sites   []*site
+	stamp   int64
+	origins frontier.Origin
+}
+
+// modelEpoch is the mesh time at the model's 0.
+const modelEpoch = 1_800_000_000_000
+
+var modelRows = [lives.Rows]struct {
+	kind   record.Type
+	member string
+}{{}, {record.TypeHash, "f"}, {record.TypeHash, "g"}, {record.TypeSortedSet, "f"}, {record.TypeSortedSet, "g"}}
+
+func modelKey(row int) []byte {
+	if row == 0 {
+		return mergedKey
+	}
+	return record.AppendRowKey(nil, modelRows[row].kind, mergedKey, modelRows[row].member)
+}
+
+func newIslands(n int) lives.Product {
+	x := &islands{sites: make([]*site, n)}
+	for at := range n {
+		x.ChangeHost(at)
+	}
+	return x
+}
+
+func (x *islands) ChangeHost(at int) {
+	x.origins++
+	s := newSite(x.origins, &x.stamp)
+	if old := x.sites[at]; old != nil {
+		s.store, s.held = old.store, old.held
+	}
+	s.Lacks, s.Parting = s.lacks, func() uint64 { return uint64(x.stamp) }
+	x.sites[at] = s
+}
+
+// run orders one request at exactly the model's time.
+func (x *islands) run(at, now int, steps ...step) {
+	if len(steps) > 0 {
+		x.stamp = modelEpoch + int64(now) - 2
+		x.sites[at].doSteps(steps)
+	}
+}
+
+func (x *islands) do(at, now int, ops ...record.Op) {
+	var steps []step
+	for _, op := range ops {
+		steps = append(steps, step{op: op})
+	}
+	x.run(at, now, steps...)
+}
+
+func timed(op record.Op, deadline int) record.Op {
+	if deadline != 0 {
+		op.Timing, op.Delta = record.At, modelEpoch+int64(deadline)
+	}
+	return op
+}
+
+func (x *islands) writeRow(at, row, now, deadline int, op record.Op) {
+	open := record.OpenOp(modelRows[row].kind, mergedKey, 1)
+	if deadline != 0 {
+		open.Until(record.At, modelEpoch+int64(deadline))
+	}
+	op.Key = modelKey(row)
+	x.do(at, now, open, op)
+}
+
+func (x *islands) Put(at, row int, amount int64, now, deadline int) {
+	op := record.Op{Key: mergedKey, Value: strconv.AppendInt(nil, amount, 10)}
+	if row == 0 {
+		x.do(at, now, timed(op, deadline))
+		return
+	}
+	if modelRows[row].kind == record.TypeSortedSet {
+		op.Kind = record.SetScore
+	}
+	x.writeRow(at, row, now, deadline, op)
+}
+
+func (x *islands) Add(at, row int, amount int64, now, deadline int) {
+	incr := record.Op{Kind: record.Incr, Key: mergedKey, Delta: amount}
+	switch {
+	case modelRows[row].kind == record.TypeSortedSet:
+		x.writeRow(at, row, now, deadline, record.Op{Kind: record.AddScore, Value: strconv.AppendInt(nil, amount, 10)})
+	case row > 0:
+		x.writeRow(at, row, now, deadline, incr)
+	case deadline != 0 && x.Read(at, now).Values == [lives.Rows]int64{}: // as a limiter does
+		x.do(at, now, incr, timed(record.Op{Kind: record.Expire, Key: mergedKey}, deadline))
+	default:
+		x.do(at, now, incr)
+	}
+}
+
+func (x *islands) Remove(at, row, now int) { x.writeRow(at, row, now, 0, record.Op{Kind: record.Del}) }
+
+func (x *islands) Delete(at, now int) { x.do(at, now, record.Op{Kind: record.Del, Key: mergedKey}) }
+
+func (x *islands) Expire(at, now, deadline int) {
+	x.do(at, now, timed(record.Op{Kind: record.Expire, Key: mergedKey}, deadline))
+}
+
+func (x *islands) Merge(at, from, now int) {
+	s, other := x.sites[at], x.sites[from]
+	_ = other.store.ExportNotes(s.held, s.store.Import) // nothing is on a disk
+	s.merge(other)
+	s.store.Holds(s.held)
+	x.do(at, now, s.store.Orphans(1<<20)...)
+}
+
+func (x *islands) Cut(at, from, row, now int) {
+	carried := func(key []byte) step {
+		return step{op: record.Op{Kind: record.Read, Key: key}, carries: true, carried: x.sites[from].store.State(key).Clone()}
+	}
+	x.run(at, now, carried(mergedKey), carried(modelKey(row)))
+}
+
+func (x *islands) RunChores(at, now int) {
+	x.do(at, now, record.Op{Kind: record.End, Key: mergedKey})
+	var tidier store.Tidier
+	tidier.Expect(true)
+	x.do(at, now, tidier.Next(x.sites[at].store, 100, true)...)
+}
+
+func (x *islands) Read(at, now int) (a lives.Answer) {
+	x.do(at, now, record.Op{Kind: record.End, Key: mergedKey})
+	s := x.sites[at]
+	info, state := s.store.Inspect(mergedKey), s.store.State(mergedKey)
+	a.Version = info.Version
+	if kind := state.Type(); kind == record.TypeString {
+		a.Values[0] = amountIn(string(info.Value))
+	} else {
+		all := collection.All(kind, mergedKey)
+		all.Gives = collection.Values
+		for _, m := range s.store.Select(all.Keys, []*collection.Query{all}, &collection.Budget{Work: 100, Bytes: 1 << 20}, nil)[0].Found.Members {
+			for row, r := range modelRows {
+				if r.kind != kind || r.member != m.Name {
+					continue
+				}
+				if a.Values[row] = int64(m.Score); kind == record.TypeHash {
+					a.Values[row] = amountIn(string(m.Value))
+				}
+			}
+		}
+	}
+	if _, exists := state.Value(nil); exists && state.Deadline() != 0 {
+		a.Deadline = int(state.Deadline() - modelEpoch)
+	}
+	for value := range strings.FieldsSeq(s.losers(0)) {
+		a.Conflicts |= amountIn(value)
+	}
+	for range 4 { // so that what it has listed is not just passing by
+		s.store.Review(s.held, true)
+	}
+	return a
+}
+
+func amountIn(value string) int64 {
+	n, _ := strconv.ParseFloat(value, 64)
+	return int64(n)
+}

@@ -11,7 +11,6 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
-	"atoll/internal/storage/store"
 	"atoll/test/lives"
 )
 
@@ -42,6 +41,8 @@ type islands struct {
 	sites   []*site
 	stamp   int64
 	origins frontier.Origin
+	// told[a][b] is the most that b may have, as far as a knows. heard[a][b] is what b held when a last had all its writes.
+	told, heard [][]frontier.Frontier
 }
 
 // modelEpoch is the mesh time at the model's 0.
@@ -62,6 +63,7 @@ func modelKey(row int) []byte {
 func newIslands(n int) lives.Product {
 	x := &islands{sites: make([]*site, n)}
 	for at := range n {
+		x.told, x.heard = append(x.told, make([]frontier.Frontier, n)), append(x.heard, make([]frontier.Frontier, n))
 		x.ChangeHost(at)
 	}
 	return x
@@ -73,8 +75,27 @@ func (x *islands) ChangeHost(at int) {
 	if old := x.sites[at]; old != nil {
 		s.store, s.held = old.store, old.held
 	}
-	s.Lacks, s.Parting = s.lacks, func() uint64 { return uint64(x.stamp) }
+	s.Lacks = s.lacks
+	s.Gone = func(births []frontier.Dot, notice frontier.Dot) bool {
+		return x.holders(at).HoldOfString(births, notice) == record.NotHeld
+	}
 	x.sites[at] = s
+}
+
+func (x *islands) holders(at int) *record.Holders {
+	holders := &record.Holders{Here: x.sites[at].held}
+	for other := range x.sites {
+		if other != at {
+			holders.Add(record.Absentee{Untold: holders.Here.Minus(x.told[at][other]), Heard: x.heard[at][other]})
+		}
+	}
+	return holders
+}
+
+// open is the start of a merge, whole or cut.
+func (x *islands) open(at, from int) {
+	sent := x.sites[from].held.Union(x.sites[from].store.State(mergedKey).Past())
+	x.told[at][from], x.told[from][at] = x.told[at][from].Union(sent), x.told[from][at].Union(sent)
 }
 
 // run orders one request at exactly the model's time.
@@ -145,6 +166,11 @@ func (x *islands) Expire(at, now, deadline int) {
 
 func (x *islands) Merge(at, from, now int) {
 	s, other := x.sites[at], x.sites[from]
+	x.open(at, from)
+	x.heard[at][from] = x.heard[at][from].Union(other.held)
+	for third := range x.sites {
+		x.told[at][third], x.heard[at][third] = x.told[at][third].Union(x.told[from][third]), x.heard[at][third].Union(x.heard[from][third])
+	}
 	_ = other.store.ExportNotes(s.held, s.store.Import) // nothing is on a disk
 	s.merge(other)
 	s.store.Holds(s.held)
@@ -152,6 +178,7 @@ func (x *islands) Merge(at, from, now int) {
 }
 
 func (x *islands) Cut(at, from, row, now int) {
+	x.open(at, from)
 	carried := func(key []byte) step {
 		return step{op: record.Op{Kind: record.Read, Key: key}, carries: true, carried: x.sites[from].store.State(key).Clone()}
 	}
@@ -160,9 +187,9 @@ func (x *islands) Cut(at, from, row, now int) {
 
 func (x *islands) RunChores(at, now int) {
 	x.do(at, now, record.Op{Kind: record.End, Key: mergedKey})
-	var tidier store.Tidier
-	tidier.Expect(true)
-	x.do(at, now, tidier.Next(x.sites[at].store, 100, true)...)
+	for range 2 { // a life's notice comes before its drop
+		x.do(at, now, x.sites[at].chores(x.holders(at))...)
+	}
 }
 
 func (x *islands) Read(at, now int) (a lives.Answer) {

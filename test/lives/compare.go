@@ -76,6 +76,9 @@ func compare(p Product, many int, steps []step, eager, readsAlways bool) string 
 }
 
 func (c *comparison) take(s step) string {
+	if s.is == cmd && s.do == expire && s.ttl == forever && c.isles[s.at].look(c.now+1).deadline == forever {
+		return "" // as in Redis, that PERSIST is no write
+	}
 	if fault := c.do(s); fault != "" {
 		return "the model: " + fault
 	}
@@ -152,9 +155,12 @@ func (c *comparison) read(at int) string {
 	}
 	shows := Answer{Values: got.Values, Deadline: got.Deadline}
 	unlisted := c.sum(oracle.lost&^union(oracle.value[:]...)) &^ got.Conflicts
+	if !c.isles[at].whole() { // a node gives no version of half a collection
+		got.Version = ""
+	}
 	earlier, known := c.named[got.Version]
 	name, last := 'a'+at, c.versions[at]
-	c.versions[at], c.named[got.Version] = got.Version, shows
+	c.versions[at], c.named[got.Version] = max(last, got.Version), shows
 	switch {
 	case shows != want:
 		return fmt.Sprintf("%c shows %v until %d, and the oracle %v until %d", name, got.Values, got.Deadline, want.Values, want.Deadline)

@@ -179,10 +179,14 @@ func (x *islands) Merge(at, from, now int) {
 
 func (x *islands) Cut(at, from, row, now int) {
 	x.open(at, from)
-	carried := func(key []byte) step {
-		return step{op: record.Op{Kind: record.Read, Key: key}, carries: true, carried: x.sites[from].store.State(key).Clone()}
+	var parcel []record.Entry
+	for _, key := range [][]byte{modelKey(row), mergedKey} {
+		if state := x.sites[from].store.State(key); !state.Within(x.sites[at].held) {
+			parcel = append(parcel, record.Entry{Key: key, State: state.Clone()})
+		}
 	}
-	x.run(at, now, carried(mergedKey), carried(modelKey(row)))
+	x.sites[at].store.Join(parcel)
+	x.do(at, now, x.sites[at].store.Orphans(1<<20)...)
 }
 
 func (x *islands) RunChores(at, now int) {

@@ -1,4 +1,4 @@
-# A closed client's script is dropped for a key that it only reads (open)
+# A closed client's script was dropped for a key that it only read
 
 **Found by** a model-run tester of [the fixes to closed clients' writes](closed-write-undid-a-later-script.md).
 
@@ -8,6 +8,6 @@ Under such a load, 96 transactions with a `SUNIONSTORE` left over 3,000 needless
 
 **Cause.** A node cannot tell which keys a script will write, and leaves it out if a `SET` of any has got ahead. A `STORE` that comes last keeps what it replaces.
 
-**Fix.** None was tried.
+**Fix.** The node marks the overtaken keys, and [the host refuses the script only if it changes one](../decisions/closing-changes-nothing.md). A `STORE` keeps no member that it makes again with the same value.
 
-**Test.** The open case `commands-run/closed-scripts-are-dropped-beside-a-setter` shows the loss. The conflicts have no test.
+**Tests.** `commands-run/closed-scripts-are-dropped-beside-a-setter`, `TestAScriptRunsWholeUnlessItWritesAShieldedKey` and `TestAStoreThatComesLastKeepsOnlyTheMembersThatItChanges`.

@@ -39,6 +39,9 @@ var Bounds = [...]time.Duration{
 
 // A Meter is safe for concurrent use. Its zero value is ready.
 type Meter struct {
+	// LeftOut counts the writes that have not run, whole or in part, because their clients had closed.
+	LeftOut atomic.Uint64
+
 	kinds [Kinds]struct {
 		outcomes [Outcomes]atomic.Uint64
 		buckets  [len(Bounds) + 1]atomic.Uint64

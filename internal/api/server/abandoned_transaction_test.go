@@ -78,7 +78,11 @@ func (f *fake) handedOver(t *testing.T, command, rival string, fate order.Fate, 
 		}
 		f.mu.Lock()
 		for _, r := range f.waiting {
-			ops = append(ops, r.Ops...)
+			if r.Ops[len(r.Ops)-1].Kind == record.Adopt {
+				f.adopted = append(f.adopted, r.Ops...)
+			} else {
+				ops = append(ops, r.Ops...)
+			}
 			r.Done(order.Outcome{Results: make([]record.Result, len(r.Ops))})
 		}
 		f.waiting = nil
@@ -192,7 +196,6 @@ func TestWhatIsLeftOfACommandThatARivalHasOvertaken(t *testing.T) {
 		command, rival string
 		want           int
 	}{
-		{"EVAL return(1) 1 a", "SET a later", 0},
 		{"MSET a 1 b 2", "APPEND a x", 2},
 		{"ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5", "GETSET b 0", 2},
 		{"XREADGROUP GROUP g c STREAMS a b > >", "DEL b", 2}, // which cannot be worded as a reply

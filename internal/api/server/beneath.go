@@ -46,7 +46,11 @@ func (c *conn) putInOrder(f *flight) bool {
 	if !f.earlier.landed() && c.now < f.request.Deadline-c.server.hold/2 {
 		return false
 	}
-	c.sift(f, func(_ *call, ops []record.Op) []record.Op { return c.beneathRivals(f, ops) })
+	c.sift(f, func(_ *call, ops []record.Op) []record.Op {
+		kept := c.beneathRivals(f, slices.Clone(ops))
+		c.giveWay(f, missing(ops, kept))
+		return kept
+	})
 	return true
 }
 
@@ -58,10 +62,9 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 	moved := make([]int, 0, len(ops)+1) // where in kept each op's part starts
 	var reordered, unsure, cut bool     // cut says that an op is left out for a rival that may not hide it
 	erases := false
-	sentAfter := since                                                       // a rival from before this may have been answered before the command was sent
-	onMembers := ops[0].Kind == record.Open && int(ops[0].Delta) == len(ops) // of one collection, which merge one by one in any case
-	if f.sent.silence() >= briefBurst && !onMembers {
-		sentAfter = f.sent.by
+	sentAfter := f.sent.after()
+	if ops[0].Kind == record.Open && int(ops[0].Delta) == len(ops) { // the members of one collection merge one by one in any case
+		sentAfter = since
 	}
 	for i := range ops {
 		if ops[i].Kind.ForStream() && c.undoesLater(f, &ops[i]) {
@@ -86,8 +89,6 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		switch hides := f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, sentAfter); {
 		case hides && op.Kind == record.Open:
 			hidden, kept, reordered = op.Key, append(kept, op), true
-		case hides && op.Kind == record.Declare: // a script cannot leave one key out
-			return nil
 		case op.Kind == record.Require, op.Kind == record.Declare, op.Kind == record.Remove && (op.Delta > 0 || op.Several):
 			return c.lastOrNone(f, ops)
 		case hides:
@@ -98,7 +99,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 			}
 		case op.Kind == record.Open, op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather, op.Kind.ForStream(): // a RENAME without it would lose the value
 			return c.lastOrNone(f, ops)
-		case certainty != guard.Sure && op.Kind.Counts() && len(ops) > 1: // the rival may have failed, or built on the old count
+		case certainty != guard.Sure && op.Kind.Counts() && (len(ops) > 1 || !erases): // the rival may have failed, or built on the old count
 			kept = append(kept, op)
 		default:
 			later, _ := rivals.Recount(f.sent.Writer, &op, sentAfter)
@@ -132,10 +133,27 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 
 // lastOrNone is for a command that cannot be put before its rivals. It comes last, unless that could leave no trace of one.
 func (c *conn) lastOrNone(f *flight, ops []record.Op) []record.Op {
+	c.shieldRivals(f, ops)
 	if slices.ContainsFunc(ops, func(op record.Op) bool { return c.undoesLater(f, &op) }) {
 		return nil
 	}
 	return ops
+}
+
+// shieldRivals keeps scripts from undoing a SET or DEL that has got ahead of them.
+func (c *conn) shieldRivals(f *flight, ops []record.Op) {
+	f.shield(ops, func(op *record.Op) bool {
+		return c.server.rivals.Hides(f.sent.Writer, op, f.sent.after()) || c.undoesLater(f, op)
+	})
+}
+
+// shield lets scripts only read some of their keys. Only the host learns which keys a script writes, and it refuses one that writes those.
+func (f *flight) shield(ops []record.Op, shields func(*record.Op) bool) {
+	for i := range ops {
+		if op := &ops[i]; op.Kind == record.Declare && shields(op) {
+			op.Kind, f.shielded = record.Read, true
+		}
+	}
 }
 
 // undoesLater reports whether op could undo a write that was surely sent after it, and is not known to have failed.

@@ -280,6 +280,7 @@ func (c *conn) flush() {
 		c.updateCard()
 	}
 	c.tellOpen()
+	c.reportLeftOut()
 	c.finishBegun()
 	if c.out.Buf = c.sock.send(c.out.Buf); c.trail != nil && len(c.out.Buf) == 0 && !c.sock.deaf.Load() {
 		c.trail.Sent(c.sock.sentInAll(), len(c.queue) > 0, c.now)

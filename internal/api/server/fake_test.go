@@ -48,6 +48,7 @@ type fake struct {
 	seq     uint64
 	stalled bool
 	waiting []*order.Request
+	adopted []record.Op   // see handedOver
 	expiry  order.Outcome // of a stalled request at its deadline
 	early   time.Duration // how long before that it comes; the server waits only a little longer
 }
@@ -207,7 +208,11 @@ func (f *fake) saveLocked(r *order.Request) {
 
 // apply writes op on top of state, which need not be the key's latest.
 func (f *fake) apply(op record.Op, dot frontier.Dot, state record.State) record.Result {
-	next, hidden, result := state.Apply(op, record.Write{Dot: dot, Stamp: 1000 * int64(dot.Origin)})
+	w := record.Write{Dot: dot, Stamp: 1000 * int64(dot.Origin)}
+	next, hidden, result := state.Apply(op, w)
+	if op.Kind == record.Adopt {
+		next, hidden, result = state.Adopt(op, nil, w)
+	}
 	b := record.NewBuilder(dot)
 	b.Add(op.Key, next, hidden)
 	batch := b.Finish()

@@ -33,6 +33,7 @@ type farewell struct {
 	awaitedAt       time.Duration // see awaitsClose
 	askedUntil      time.Duration // see noteDelay
 	parked          []*flight     // requests that wait for word of the client, in order
+	leftOut         leftOut
 }
 
 const (
@@ -102,6 +103,14 @@ func (c *conn) sendingOf(k *call) sending {
 
 // silence is for how long the network may have held the request up.
 func (s *sending) silence() time.Duration { return s.by - s.quietSince }
+
+// after is the time before which another write may have been answered before the request was sent.
+func (s *sending) after() time.Duration {
+	if s.silence() >= briefBurst {
+		return s.by
+	}
+	return s.quietSince
+}
 
 // lostPackets reports whether that silence had a loss in it. It is over, so the kernel is asked only once.
 func (c *conn) lostPackets(s *sending, now time.Duration) bool {
@@ -174,6 +183,10 @@ func (c *conn) settle(f *flight) bool {
 			return !pending
 		}
 		c.server.rivals.Release(f.sent.Writer)
+		if onlyScripts(f.request.Ops) && !heldUp && !c.overwrittenInSilence(f) { // they come last whether their client waits or not
+			c.shieldRivals(f, f.request.Ops)
+			return true
+		}
 	}
 	// A client that gave up in a fault has had time to send its writes again, or its next ones to another node.
 	c.faulted = c.faulted || !c.unheard && (stalled || lossy)
@@ -187,16 +200,24 @@ func (c *conn) settle(f *flight) bool {
 		f.gone = true
 		c.refuseIf(f, func(*call) bool { return c.faulted || c.unheard })
 	case doubts || !sure || c.begun == '-':
+		isOvertaken := func(op *record.Op) bool {
+			may, _ := c.overtaken(f, op)
+			return may
+		}
+		if !c.unheard {
+			f.shield(f.request.Ops, isOvertaken)
+		}
 		c.refuseIf(f, func(k *call) bool {
-			overtaken := slices.ContainsFunc(f.request.Ops[k.first:k.end], func(op record.Op) bool {
-				may, _ := c.overtaken(f, &op)
-				return may
-			})
+			overtaken := slices.ContainsFunc(f.request.Ops[k.first:k.end], func(op record.Op) bool { return isOvertaken(&op) })
 			return k == &c.queue[0] && c.begun == '-' || !c.unheard && (overtaken || c.faulted)
 		})
 	}
 	c.unheard = c.unheard && !(sure && stays)
 	return true
+}
+
+func onlyScripts(ops []record.Op) bool {
+	return !slices.ContainsFunc(ops, func(op record.Op) bool { return op.Kind.ChangesValue() && op.Kind != record.Declare })
 }
 
 // awaitsRivals reports whether to wait for a request's rivals to end, and else whether they may have changed its keys.
@@ -223,6 +244,7 @@ func (c *conn) releaseRivals() {
 func (c *conn) refuseIf(f *flight, refuses func(*call) bool) {
 	c.sift(f, func(k *call, ops []record.Op) []record.Op {
 		if refuses(k) {
+			c.noteLeftOut(ops)
 			return nil
 		}
 		return ops

@@ -64,7 +64,7 @@ func (c *conn) info(args [][]byte) {
 	reads, writes := s.meter.Counts(meter.Read).Outcomes, s.meter.Counts(meter.Write).Outcomes
 	section("Stats", "total_connections_received", s.connectionsEver(), "total_commands_processed", sum(reads[:])+sum(writes[:]),
 		"atoll_reads_refused", reads[meter.Refused], "atoll_writes_refused", writes[meter.Refused], "atoll_writes_uncertain", writes[meter.Uncertain],
-		"evicted_keys", 0, "pubsub_channels", s.audience.count(pubsub.Channel), "pubsub_patterns", s.audience.count(pubsub.Pattern))
+		"atoll_writes_left_out", s.meter.LeftOut.Load(), "evicted_keys", 0, "pubsub_channels", s.audience.count(pubsub.Channel), "pubsub_patterns", s.audience.count(pubsub.Pattern))
 	section("Replication", "role", "master", "connected_slaves", 0) // every node takes writes
 	section("Cluster", "cluster_enabled", 0)
 	section("Atoll", append([]any{"atoll_node", status.Node, "atoll_site", status.Site, "atoll_role", status.Role,

@@ -28,14 +28,6 @@ func TestOpenAWriteBehindALongPipelineIsOvertakenOnAnotherConnection(t *testing.
 	}
 }
 
-// Its command should run, but the node cannot tell it from one that was held up until after the DEL.
-func TestOpenARestedClientsCommandIsDroppedWholeIfItClosesAfterADelete(t *testing.T) {
-	if ops := handedOver(t, "MSET a 1 b 2", "DEL a", order.Saved, false); len(ops) > 0 {
-		t.Fatalf("%d of its ops ran, which is not the expected failure", len(ops))
-	}
-	t.Log("expected failure: none of it ran")
-}
-
 // The SET may be another app's, and the RENAME must then run.
 func TestOpenADepartedClientsRenameMovesTheValueThatGotAheadOfIt(t *testing.T) {
 	if ops := handedOver(t, "RENAME a b", "SET a next", order.Saved, true); len(ops) == 0 {

@@ -40,7 +40,7 @@ func (c *conn) askInside(k *call) {
 		return
 	}
 	f, parts := k.flight, k.parts()
-	if k.inside = []message{}; parts == nil || f.outcome.Fate != order.Saved || f.reordered {
+	if k.inside = []message{}; parts == nil || f.outcome.Fate != order.Saved {
 		return
 	}
 	ops, results, refusal := f.request.Ops[k.first:k.end], f.outcome.Results[k.first:k.end], ""

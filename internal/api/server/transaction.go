@@ -163,7 +163,7 @@ func (tx *transaction) request(ops []record.Op, _ [][]byte) ([]record.Op, string
 
 // outdated reports whether a watched key has kept tx from running.
 func (tx *transaction) outdated(results []record.Result) bool {
-	return slices.ContainsFunc(results[:len(tx.watched)], func(r record.Result) bool { return r.Status == record.Outdated })
+	return slices.ContainsFunc(results[:min(len(results), len(tx.watched))], func(r record.Result) bool { return r.Status == record.Outdated })
 }
 
 func (tx *transaction) answerSaved(c *conn, results []record.Result) {

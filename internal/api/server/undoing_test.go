@@ -95,7 +95,7 @@ func TestAnotherAppsRefusalLetsNoDepartedClientUndoADelete(t *testing.T) {
 	for _, command := range []string{"HSET k f old", "XADD k * f old", script} {
 		f := start(t, Config{})
 		f.server.rivals.Unsaved(f.Now())
-		if ops := f.handedOver(t, command, "DEL k", order.Saved, true); len(ops) > 0 {
+		if ops := f.handedOver(t, command, "DEL k", order.Saved, true); writable(ops) != "" {
 			t.Errorf("%s: %d ops ran last", command, len(ops))
 		}
 	}

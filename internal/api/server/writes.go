@@ -34,6 +34,7 @@ type flight struct {
 	contested bool     // see overtaken
 	gone      bool     // its client has
 	reordered bool     // and so its ops may not be those of its commands
+	shielded  bool     // see shield
 	started   bool
 	earlier   waves // see putInOrder
 }
@@ -176,6 +177,7 @@ func (c *conn) answerWrite(k *call) bool {
 		return false
 	}
 	c.noteTurn(k, &f.outcome)
+	c.noteHostLeftOut(k)
 	switch outcome := &f.outcome; {
 	case outcome.Fate == order.Saved && f.reordered: // nobody reads it
 		c.out.Null()

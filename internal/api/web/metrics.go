@@ -38,6 +38,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	m := series(out)
 	m.commands("read", c.Meter.Counts(meter.Read))
 	m.commands("write", c.Meter.Counts(meter.Write))
+	m.counter("writes_left_out_total", "Writes that have not run, whole or in part, because their clients had closed.", c.Meter.LeftOut.Load())
 	m.gauge("ready", "1 if the node serves reads.", bit(c.Node.Unready() == ""))
 	s, err := c.Node.Describe(context.Background())
 	if err == nil && s.WritesAreSlow() { // only then is it worth a survey to learn why

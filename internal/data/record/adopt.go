@@ -64,8 +64,11 @@ func readDetails(r *wire.Reader) (_ Writer, deleted bool, version string) {
 }
 
 // VersionOfCopy is one under which a value that has not lost may be adopted at some time.
-func VersionOfCopy(stamp int64) string {
-	return (&Sibling{base: base{dot: frontier.Dot{Origin: standInOrigin, Seq: uint64(stamp)}, stamp: stamp}}).version()
+func VersionOfCopy(stamp int64) string { return VersionOfLeftOut(stamp, uint64(stamp)) }
+
+// VersionOfLeftOut is one for a value that was never written. A number from 1 to 2^63-1 tells it from others.
+func VersionOfLeftOut(stamp int64, number uint64) string {
+	return (&Sibling{base: base{dot: frontier.Dot{Origin: standInOrigin, Seq: number}, stamp: stamp}}).version()
 }
 
 // loser builds the sibling of an Adopt, which the record at dot archives.

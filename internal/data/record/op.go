@@ -38,7 +38,7 @@ const (
 
 	Restore // the conflict whose version is Match
 	Dismiss // the same
-	Adopt   // a conflict from a backup; see AdoptOp
+	Adopt   // a conflict from a backup; see AdoptOp. If it is Derived, it does nothing if the key has that value
 	Fill    // a Set if the key has no value, answered with a count
 	Prune   // the history that the horizon in Value removes
 	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it. If it is Derived, they only stand for the command's own
@@ -334,7 +334,7 @@ const (
 	Overflow          // Incr would have left the 64-bit range
 	Outdated          // the key is not at the version that the Op named
 	Unreadable        // the host could not read the key's history
-	OutOfTurn         // as a request's only result: it came too late, and none of it ran
+	OutOfTurn         // as a request's only result: it came too late, and none of it ran. Among others: its client had gone, and it gave way to a later write
 	Unmerged          // likewise: it depends on its keys, and the host lacks records that may have changed them
 	NoRoom            // likewise: it would make a full store larger. Old says why
 	TooLong           // the value would pass MaxValueBytes

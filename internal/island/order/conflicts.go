@@ -22,6 +22,10 @@ func (s *sequencer) adopt(st *step) record.Result {
 		s.rescue(st, orphan)
 		return record.Result{}
 	}
+	if st.op.Cond == record.Derived && s.shows(st) {
+		s.add(st.op.Key, s.state(st).Clone(), nil)
+		return record.Result{Status: record.Skipped}
+	}
 	return s.editHistory(st, record.State.Adopt)
 }
 

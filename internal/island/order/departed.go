@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"slices"
 
 	"atoll/internal/data/record"
@@ -26,6 +27,26 @@ func (s *sequencer) restsOnOthers(st *step) bool {
 	return !blind && slices.ContainsFunc(s.request, func(other step) bool { return other.op.Several })
 }
 
+// writesShielded reports whether an op of a script has changed a key that its node has declared with a Read.
+// The script's client has gone, and another write of that key has got ahead.
+func writesShielded(op *record.Op, result record.Result, declared []step) bool {
+	if result.Status != record.Applied || !op.Kind.ChangesValue() || op.Kind == record.Open {
+		return false
+	}
+	key := record.Owner(op.Key)
+	return slices.ContainsFunc(declared, func(st step) bool { return st.op.Kind == record.Read && bytes.Equal(st.op.Key, key) })
+}
+
+// shows reports whether a step's key, or its member of the open collection, has the step's value.
+func (s *sequencer) shows(st *step) bool {
+	state := s.state(st)
+	if record.IsRow(st.op.Key) {
+		state = s.opened.head.Shown(s.opened.kind, state)
+	}
+	value, exists := state.Value(nil)
+	return exists && state.Type() == record.TypeString && bytes.Equal(value, st.op.Value)
+}
+
 // spares reports whether a write keeps the value that it replaces as a conflict. A stream's rows have none.
 // Such values take at most half of a request's room, so that they get no honest write refused.
 func (s *sequencer) spares(st *step, state record.State) bool {
@@ -37,7 +58,10 @@ func (s *sequencer) spares(st *step, state record.State) bool {
 }
 
 // spareMembers is spares for a write that replaces a whole collection, which has no record for each member.
+// A member that the write makes again with the same value loses nothing.
 func (s *sequencer) spareMembers(st *step) {
+	remade := s.remade
+	s.remade = nil
 	if s.request[0].op.Spared.Since == 0 || st.op.Kind != record.Set && st.op.Kind != record.Del || st.op.WantOld {
 		return
 	}
@@ -46,6 +70,10 @@ func (s *sequencer) spareMembers(st *step) {
 	if !head.Exists || !state.Meets(&st.op) || !s.spares(st, state) || s.overwrittenSince(st, state) {
 		return
 	}
+	stays := map[string][]byte{}
+	for _, member := range remade {
+		stays[member.Name] = rowValue(head.Type, member)
+	}
 	for name := range s.draftOf(st.op.Key, &head).From("") {
 		if looked >= min(MaxMovedMembers, s.spareWork(workSteps)/2) {
 			break
@@ -53,7 +81,12 @@ func (s *sequencer) spareMembers(st *step) {
 		looked++
 		key := record.AppendRowKey(nil, head.Type, st.op.Key, name)
 		_, isEntry := stream.RunOf(head.Type, []byte(name))
-		if row := head.Shown(head.Type, s.state(&step{op: record.Op{Key: key}})); s.spares(st, row) && (isEntry || head.Type != record.TypeStream) {
+		row := head.Shown(head.Type, s.state(&step{op: record.Op{Key: key}}))
+		was, _ := row.Value(nil)
+		if value, ok := stays[name]; ok && bytes.Equal(value, was) {
+			continue
+		}
+		if s.spares(st, row) && (isEntry || head.Type != record.TypeStream) {
 			s.add(key, record.State{}, head.WithoutStrays().Lost(head.Type, row.Clone()))
 		}
 	}

@@ -144,7 +144,7 @@ func (s *sequencer) copyMembers(st *step, source record.State) record.Result {
 // replaceMembers deletes a step's key if its condition holds, and makes a collection there.
 func (s *sequencer) replaceMembers(st *step, t record.Type, members []collection.Member, deadline int64) record.Result {
 	del, open := *st, record.OpenOp(t, st.op.Key, 0)
-	del.op.Kind = record.Del
+	del.op.Kind, s.remade = record.Del, members
 	if result := s.run(&del); result.Existed && result.Status != record.Applied || s.overwrittenSince(st, s.state(st)) {
 		return result
 	}
@@ -163,11 +163,16 @@ func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, mem
 	open.Several = st.op.Several || kind == record.Set
 	s.openRows(&step{op: open, writer: st.writer, completed: st.completed})
 	for i := 0; i < len(members) && !s.turns.late && !s.overflows(); i++ {
-		op := record.Op{Kind: kind, Key: record.AppendRowKey(nil, open.Opens(), open.Key, members[i].Name), Value: members[i].Value}
-		if open.Opens() == record.TypeSortedSet {
-			op.Value = record.AppendScore(nil, members[i].Score)
-		}
+		op := record.Op{Kind: kind, Key: record.AppendRowKey(nil, open.Opens(), open.Key, members[i].Name), Value: rowValue(open.Opens(), members[i])}
 		s.moveRow(&step{op: op, writer: st.writer, unnamed: kind == record.Set})
 	}
 	s.closeRows()
+}
+
+// rowValue is what a member's row holds.
+func rowValue(t record.Type, member collection.Member) []byte {
+	if t == record.TypeSortedSet {
+		return record.AppendScore(nil, member.Score)
+	}
+	return member.Value
 }

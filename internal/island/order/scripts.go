@@ -91,6 +91,7 @@ func (s *sequencer) runInScript(script *step, declared []step, ops []record.Op) 
 	for i := 0; i < len(steps) && !s.stopped(); i++ {
 		s.tellCounting(&steps[i])
 		s.closeBefore(steps[i+1:])
+		s.turns.late = s.turns.late || writesShielded(&ops[i], s.results[len(s.results)-1], declared)
 	}
 	if results, s.results = slices.Clone(s.results[at:]), s.results[:at]; s.stopped() {
 		return nil

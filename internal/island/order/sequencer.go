@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -44,22 +45,23 @@ type sequencer struct {
 
 	work work
 
-	attempts    []attempt         // not yet in the store, oldest first
-	ticket, seq uint64            // of the request being run
-	request     []step            // its steps
-	counting    *record.Counting  // what they have added, while those under an ID run
-	unmet       int64             // so many of its next steps stand behind a Require that has failed
-	lastUntil   int               // its steps before this one are put before no other write; see require
-	told        int               // see MaxToldBytes
-	veto        record.Status     // Applied, unless one of its steps vetoes it
-	awaited     []byte            // see await
-	sawPart     [][]byte          // the keys that it, or its app, may have read without all their rows. It removes none of those unless it is whole
-	readTies    frontier.Frontier // see noteTies
-	streamGave  bool              // an earlier stream of the command being run has given entries
-	moved       int               // see moveRow
-	sizeBefore  int               // of the batch
-	refilled    frontier.Dot      // the entry after the last of unlessRefilled
-	firstDot    frontier.Dot      // of its entries
+	attempts    []attempt           // not yet in the store, oldest first
+	ticket, seq uint64              // of the request being run
+	request     []step              // its steps
+	counting    *record.Counting    // what they have added, while those under an ID run
+	unmet       int64               // so many of its next steps stand behind a Require that has failed
+	lastUntil   int                 // its steps before this one are put before no other write; see require
+	told        int                 // see MaxToldBytes
+	veto        record.Status       // Applied, unless one of its steps vetoes it
+	awaited     []byte              // see await
+	sawPart     [][]byte            // the keys that it, or its app, may have read without all their rows. It removes none of those unless it is whole
+	readTies    frontier.Frontier   // see noteTies
+	streamGave  bool                // an earlier stream of the command being run has given entries
+	moved       int                 // see moveRow
+	remade      []collection.Member // see spareMembers
+	sizeBefore  int                 // of the batch
+	refilled    frontier.Dot        // the entry after the last of unlessRefilled
+	firstDot    frontier.Dot        // of its entries
 
 	// Parting, which may be nil, gives 0 if every known node is in the island, and otherwise changes whenever one leaves.
 	Parting func() uint64
@@ -358,7 +360,7 @@ func (s *sequencer) run(st *step) record.Result {
 	if s.overwrittenSince(st, state) {
 		s.turns.late = s.restsOnOthers(st)
 		s.add(st.op.Key, state.Clone(), nil)
-		return record.Result{Status: record.Skipped}
+		return record.Result{Status: record.OutOfTurn}
 	}
 	s.claim(st)
 	st.op.Absent, st.op.RestsOn = s.absent(&st.op, state), s.restsOn(&st.op)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"atoll/client"
-	"atoll/internal/role/cache"
+	"atoll/internal/data/refusal"
 	"atoll/test/drill/meshtest"
 )
 
@@ -64,7 +64,7 @@ func (c refusingConn) Read(p []byte) (int, error) {
 
 func TestFollowWaitsOutAMergeButNotANodeThatIsCutOff(t *testing.T) {
 	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
-		for reason, waits := range map[string]bool{cache.OnItsWay: true, "this node is alone": false} {
+		for reason, waits := range map[string]bool{refusal.OnItsWay.String(): true, "this node is alone": false} {
 			c := open(t, client.Options{Addrs: []string{addr}, RetryFor: 500 * time.Millisecond, Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
 				conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 				return refusingConn{conn, reason}, err

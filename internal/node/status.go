@@ -86,7 +86,7 @@ func (o *observer) Unready() string {
 func (o *observer) probe() string {
 	answer := make(chan string, 1)
 	refusal, err := ask(context.Background(), o, loopWait, answer, func(now time.Duration) {
-		o.Node.Read(now, &cache.Read{Keys: [][]byte{[]byte("\x00ready")}, Deadline: now + probeWait, Done: func(a cache.Answer) { answer <- a.Refusal }})
+		o.Node.Read(now, &cache.Read{Keys: [][]byte{[]byte("\x00ready")}, Deadline: now + probeWait, Done: func(a cache.Answer) { answer <- a.Refusal.String() }})
 	})
 	if err != nil {
 		return err.Error()

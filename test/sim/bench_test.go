@@ -80,7 +80,7 @@ func (b bench) set(node, key, value string) {
 // There are none if the read is refused.
 func (b bench) values(m *Machine, key string) (values []string) {
 	answer := b.Inspect(m, []byte(key))
-	if answer.Refusal != "" {
+	if answer.Refusal.Given() {
 		return nil
 	}
 	info := answer.Infos[0]

@@ -96,17 +96,17 @@ func TestThreeCachesCutOffKnowOnlyWhatTheyWrite(t *testing.T) {
 			b.t.Errorf("a key written in the island reads %v", got)
 		}
 		for _, id := range []string{"a-5", "a-6", "a-7"} {
-			if a := b.Inspect(b.Machine(id), []byte("both")); a.Refusal != "" || a.Infos[0].Err != cache.ErrHistoryUnknown {
+			if a := b.Inspect(b.Machine(id), []byte("both")); a.Refusal.Given() || a.Infos[0].Err != cache.ErrHistoryUnknown {
 				b.t.Errorf("%s has no history, and gives %+v", id, a)
 			}
 		}
 		for _, key := range []string{"old", "never written"} {
-			if a := b.Inspect(b.Machine("a-6"), []byte(key)); !strings.HasPrefix(a.Refusal, "no keeper") {
+			if a := b.Inspect(b.Machine("a-6"), []byte(key)); !strings.HasPrefix(a.Refusal.String(), "no keeper") {
 				b.t.Errorf("a read of %q gave %+v", key, a)
 			}
 			for _, op := range []record.Op{{Kind: record.Incr, Delta: 1}, {Kind: record.Del}, {Kind: record.Set, Cond: record.IfAbsent}} {
 				op.Key = []byte(key)
-				if o := b.try("a-6", op); o.Fate != order.Refused || !strings.HasPrefix(o.Reason, "no keeper") {
+				if o := b.try("a-6", op); o.Fate != order.Refused || !strings.HasPrefix(o.Reason.String(), "no keeper") {
 					b.t.Errorf("%+v gave %+v", op, o)
 				}
 			}
@@ -161,7 +161,7 @@ func TestACacheDoesNotListAConflictThatItHasDismissed(t *testing.T) {
 		b.Do("{do: split, sides: [[b-1, b-2], [rest]]}")
 		b.save("b-4", record.Op{Kind: record.Dismiss, Key: key, Match: []byte(version)})
 		b.Do("{do: split, sides: [[b-1, b-2, b-4], [rest]]}")
-		if a := b.Inspect(cache, key); a.Refusal == "" && len(a.Infos[0].Conflicts) > 0 {
+		if a := b.Inspect(cache, key); !a.Refusal.Given() && len(a.Infos[0].Conflicts) > 0 {
 			b.t.Errorf("after its keeper changed, the cache lists %+v", a.Infos[0].Conflicts)
 		}
 		b.Do("{do: heal}")
@@ -390,7 +390,7 @@ func TestACacheRefusesAnAnswerThatIsTooLarge(t *testing.T) {
 		b.set("a-0", "k", strings.Repeat("v", record.MaxValueBytes))
 		b.Run(time.Second)
 		read := func(copies int) string {
-			return b.Inspect(b.Machine("a-7"), slices.Repeat([][]byte{[]byte("k")}, copies)...).Refusal
+			return b.Inspect(b.Machine("a-7"), slices.Repeat([][]byte{[]byte("k")}, copies)...).Refusal.String()
 		}
 		if over, under := read(33), read(30); !strings.Contains(over, "over 2 MiB") || under != "" {
 			b.t.Errorf("33 values of 64 KiB gave %q, and 30 gave %q", over, under)

@@ -139,7 +139,7 @@ func (b bench) longestWaits(d time.Duration, nodes ...string) (read, write time.
 			}
 		}
 		for _, id := range nodes {
-			b.Machine(id).Read(&cache.Read{Keys: [][]byte{[]byte("k")}, Done: func(a cache.Answer) { note(&read, a.Refusal == "") }})
+			b.Machine(id).Read(&cache.Read{Keys: [][]byte{[]byte("k")}, Done: func(a cache.Answer) { note(&read, !a.Refusal.Given()) }})
 			b.Machine(id).Write(&order.Request{Ops: []record.Op{addOne}, Done: func(o order.Outcome) { note(&write, o.Fate == order.Saved) }})
 		}
 	}

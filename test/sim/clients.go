@@ -9,6 +9,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/session"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
@@ -280,7 +281,7 @@ func (c *client) readThrough(a *attempt) {
 	c.at.Read(&cache.Read{Keys: [][]byte{[]byte(keyName(a.Key))}, Need: c.need(), Conflicts: c.w.retrying() && c.w.oneIn(2), Done: func(answer cache.Answer) {
 		switch {
 		case c.turn != turn:
-		case answer.Refusal == "":
+		case !answer.Refusal.Given():
 			c.served(a, answer.Infos[0].Value, answer.Infos[0].Exists, answer.Infos[0].Version)
 		default:
 			c.end(a, check.Refused)
@@ -360,7 +361,7 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 	a.outcome = o
 	switch {
 	case o.Fate == order.Refused:
-		a.excused = c.excuses(a, o.Reason)
+		a.excused = c.excuses(a, o.Reason.Code)
 		if waited := c.w.now - a.Due; waited > outageWorthLogging {
 			c.w.logf("%s refuses a write that has waited %v: %s", c.at.ID, waited, o.Reason)
 		}
@@ -386,11 +387,11 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 }
 
 // excuses reports whether the guarantees allow a refusal for as long as a split lasts.
-func (c *client) excuses(a *attempt, reason string) bool {
+func (c *client) excuses(a *attempt, reason refusal.Code) bool {
 	switch reason {
-	case cache.TokenAhead: // never on the process that last served the session
+	case refusal.TokenAhead: // never on the process that last served the session
 		return c.token.Process != c.at.id && !c.w.islandHolds(c.at, c.need())
-	case cache.BelowFloor: // a plain SET still works
+	case refusal.BelowFloor: // a plain SET still works
 		return a.Kind != check.Set && !c.w.islandHolds(c.at, c.at.Node.Seen())
 	}
 	return false

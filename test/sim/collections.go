@@ -232,7 +232,7 @@ func (w *World) anyWrite(t record.Type, key, number string) []record.Op {
 // query calls done unless the read is refused.
 func (m *Machine) query(q *collection.Query, done func(*collection.Found)) {
 	m.Read(&cache.Read{Keys: q.Keys, Queries: []*collection.Query{q}, Atomic: !q.Single(), Done: func(a cache.Answer) {
-		if a.Refusal == "" {
+		if !a.Refusal.Given() {
 			done(a.Infos[0].Found)
 		}
 	}})

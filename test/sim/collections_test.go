@@ -11,6 +11,7 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 	"atoll/test/drill/scenario"
@@ -90,8 +91,8 @@ func (b bench) command(node, key, commands string) {
 // contents is a key's members or value on a node, and then its conflicts.
 func (b bench) contents(m *Machine, key string) (text string) {
 	answer := b.Inspect(m, []byte(key))
-	if answer.Refusal != "" {
-		return answer.Refusal
+	if answer.Refusal.Given() {
+		return answer.Refusal.String()
 	}
 	info := answer.Infos[0]
 	if text = "missing"; info.Type != record.TypeString {
@@ -279,16 +280,16 @@ func TestLargeQueriesGetOnlyAShareOfTheHost(t *testing.T) {
 			b.save("a-3", memberOps(record.TypeSet, "all", record.Op{}, members...)...)
 		}
 		q := &collection.Query{Type: record.TypeSet, Keys: [][]byte{[]byte("all"), []byte("all")}, Combine: collection.Difference, Limit: -1}
-		reasons := map[string]int{}
+		reasons := map[refusal.Code]int{}
 		for i := range 200 {
 			b.Machine("a-3").Write(&order.Request{Ops: []record.Op{{Kind: record.Gather, Key: fmt.Append(nil, "none", i), Value: q.Append(nil), Cond: record.Derived}},
-				Session: uint32(i + 1), Done: func(o order.Outcome) { reasons[o.Reason]++ }})
+				Session: uint32(i + 1), Done: func(o order.Outcome) { reasons[o.Reason.Code]++ }})
 		}
 		b.Run(100 * ms)
-		if b.set("a-3", "plain", "1"); reasons[""] > 20 || reasons[order.Busy] > 0 {
+		if b.set("a-3", "plain", "1"); reasons[refusal.None] > 20 || reasons[refusal.HostBusy] > 0 {
 			b.t.Errorf("a plain write waited for these queries: %v", reasons)
 		}
-		if b.Run(3 * time.Second); reasons[""] < 30 || reasons[""]+reasons[order.Busy] != 200 {
+		if b.Run(3 * time.Second); reasons[refusal.None] < 30 || reasons[refusal.None]+reasons[refusal.HostBusy] != 200 {
 			b.t.Errorf("they got %v", reasons)
 		}
 	})

@@ -26,7 +26,7 @@ func TestACollectionWorksOnAfterASplitHasCutItsMerge(t *testing.T) {
 		}
 		watch := func() (require record.Op) {
 			b.Machine("a-2").Read(&cache.Read{Keys: [][]byte{[]byte("jobs")}, Conflicts: true, Part: store.Part{Count: true, Guards: true}, Done: func(a cache.Answer) {
-				if a.Refusal != "" || !a.Infos[0].Partial {
+				if a.Refusal.Given() || !a.Infos[0].Partial {
 					b.t.Fatalf("WATCH got %+v", a)
 				}
 				require = record.Op{Kind: record.Require, Key: []byte("jobs"), Cond: record.IfVersion, Match: []byte(order.PartedVersion(a.Infos[0].Version, b.Machine("a-2").Node.Status().Epoch))}

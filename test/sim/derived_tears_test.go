@@ -29,7 +29,7 @@ func TestAValueMadeFromHalfATransferIsNotReadBesideTheOtherHalf(t *testing.T) {
 		for _, next := range []func(){b.cutMergeShort, func() { b.Do("{do: heal}") }} {
 			for _, key := range []string{"copied", "scripted"} {
 				b.Machine("a-2").Read(&cache.Read{Keys: [][]byte{[]byte("depot"), []byte(key)}, Atomic: true, Done: func(a cache.Answer) {
-					if a.Refusal == "" {
+					if !a.Refusal.Given() {
 						b.t.Errorf("depot has %s, and %s has %s", a.Infos[0].Value, key, a.Infos[1].Value)
 					}
 				}})

@@ -42,7 +42,7 @@ func (c *eventCopy) follow() {
 		delete(c.dirty, key)
 		q := c.queries[key]
 		c.Read(&cache.Read{Keys: q.Keys, Queries: []*collection.Query{q}, Deadline: c.Clock() + commandLimit, Done: func(a cache.Answer) {
-			if a.Refusal != "" {
+			if a.Refusal.Given() {
 				c.dirty[key] = true
 			} else {
 				c.members[key] = describeMembers(a.Infos[0].Found)

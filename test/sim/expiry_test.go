@@ -167,7 +167,7 @@ func TestManyKeysThatShareADeadline(t *testing.T) {
 			key, answers := fmt.Append(nil, "session:", keys-1-round), 0
 			for _, read := range []cache.Read{{Keys: [][]byte{key}}, {Query: &store.Query{Listing: store.Keys, Match: glob.NewSet(fmt.Sprint("session:", 5900+round, "*")), Limit: 20}}} {
 				read.Done = func(a cache.Answer) {
-					if answers++; a.Refusal != "" || a.Page == nil && a.Infos[0].Exists ||
+					if answers++; a.Refusal.Given() || a.Page == nil && a.Infos[0].Exists ||
 						a.Page != nil && slices.ContainsFunc(a.Page.Entries, func(e store.Entry) bool { return !e.Event.Removes() }) {
 						b.t.Errorf("%s answered %+v", m.ID, a)
 					}
@@ -194,7 +194,7 @@ func TestAnOverdueKeyHoldsUpNoBackupAtAStandstill(t *testing.T) {
 		for _, node := range []string{"a-0", "b-2"} {
 			refusalOf := func(read cache.Read) (refusal string) {
 				refusal = "no answer"
-				read.Done = func(a cache.Answer) { refusal = a.Refusal }
+				read.Done = func(a cache.Answer) { refusal = a.Refusal.String() }
 				b.Machine(node).Read(&read)
 				b.Run(commandLimit + 100*time.Millisecond)
 				return refusal

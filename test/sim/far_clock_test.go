@@ -48,7 +48,7 @@ func TestAFarSiteShowsNoValuePastItsDeadline(t *testing.T) {
 		b.save("hq-0", lasting(record.Op{Key: []byte("k"), Value: []byte("v")}, 3*time.Second))
 		b.Run(b.lifeLeft("hq-0", "k") + 30*ms)
 		got := "no answer"
-		b.readFar("k", func(a cache.Answer) { got = a.Refusal + string(a.Infos[0].Value) })
+		b.readFar("k", func(a cache.Answer) { got = a.Refusal.String() + string(a.Infos[0].Value) })
 		if b.Run(2 * time.Second); got != "" {
 			b.t.Errorf("got %q", got)
 		}
@@ -63,7 +63,7 @@ func TestAFarSiteReadsAKeyThatIsKeptAliveForLessThanItsWay(t *testing.T) {
 			b.Machine("hq-0").Write(&order.Request{Ops: []record.Op{lasting(record.Op{Key: []byte("k"), Value: []byte("v")}, 250*ms)}, Done: func(order.Outcome) {}})
 			if b.Run(100 * ms); i == 10 {
 				b.readFar("k", func(a cache.Answer) {
-					if got = a.Refusal; got == "" {
+					if got = a.Refusal.String(); got == "" {
 						got = string(a.Infos[0].Value)
 					}
 				})
@@ -110,7 +110,7 @@ func TestTheLaterWriteWinsAFarSitesSplit(t *testing.T) {
 				b.doAndSettle("{do: heal}")
 				b.Run(5 * time.Second)
 				got := "no answer"
-				b.readFar("k", func(a cache.Answer) { got = a.Refusal + string(a.Infos[0].Value) })
+				b.readFar("k", func(a cache.Answer) { got = a.Refusal.String() + string(a.Infos[0].Value) })
 				if b.Run(2 * time.Second); got != nodes[1] {
 					b.t.Errorf("the winner is %q", got)
 				}

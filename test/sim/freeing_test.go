@@ -52,7 +52,7 @@ func (b bench) expectMissing(key string, conflicts int) {
 	b.Run(10 * time.Second)
 	var fingerprints [][16]byte
 	for _, m := range b.machines {
-		if a := b.Inspect(m, []byte(key)); a.Refusal != "" || a.Infos[0].Exists || a.Infos[0].Err != nil || len(a.Infos[0].Conflicts) != conflicts {
+		if a := b.Inspect(m, []byte(key)); a.Refusal.Given() || a.Infos[0].Exists || a.Infos[0].Err != nil || len(a.Infos[0].Conflicts) != conflicts {
 			b.t.Fatalf("%s shows %+v", m.ID, a)
 		}
 		if s := m.Node.Store(); s != nil {

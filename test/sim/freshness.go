@@ -164,7 +164,7 @@ func (m *Machine) checkBuildsOn(start time.Duration, own ordered) {
 // checkAnswer requires of a read that began earlier that no due write would have changed its answer.
 func (m *Machine) checkAnswer(began time.Duration, r *cache.Read, a cache.Answer) {
 	w := m.w
-	if a.Refusal != "" || r.Peek || m.debts.failed {
+	if a.Refusal.Given() || r.Peek || m.debts.failed {
 		return
 	}
 	w.noteDue()

@@ -52,7 +52,7 @@ func (b bench) renewBehind(burst int) (savedAt time.Duration) {
 func (b bench) readNow(m *Machine, key string, served func(value string)) {
 	if store := m.Node.Store(); store == nil || m.Fresh() && !m.Serves([]byte(key)) {
 		m.Read(&cache.Read{Keys: [][]byte{[]byte(key)}, Done: func(a cache.Answer) {
-			if a.Refusal == "" {
+			if !a.Refusal.Given() {
 				served(string(a.Infos[0].Value))
 			}
 		}})

@@ -126,7 +126,7 @@ func (w *World) readLogin(m *Machine, l *login, own bool) {
 	began, notBefore := w.now, l.notBefore
 	read := &cache.Read{Keys: [][]byte{l.key}, Done: func(a cache.Answer) {
 		switch {
-		case a.Refusal != "":
+		case a.Refusal.Given():
 		case a.Infos[0].Exists:
 			l.lastSeen = max(l.lastSeen, began)
 		case own:

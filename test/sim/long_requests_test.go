@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -55,7 +56,7 @@ func TestARequestPaysForAllThatItLooksAt(t *testing.T) {
 		for command, tooMany := range map[string]int{"SSCAN s 0 MATCH *" + long[:2000] + "b": 10, "XREADGROUP GROUP g me COUNT 1 STREAMS jobs 0": 300, "XAUTOCLAIM jobs g me 9999999 0 COUNT 500": 30} {
 			b.Run(2 * time.Second)
 			b.runs("a-2", command)
-			if o := b.runAll("a-2", numbered(tooMany, command, ";"))[0]; o.Reason != order.Oversized {
+			if o := b.runAll("a-2", numbered(tooMany, command, ";"))[0]; o.Reason.Code != refusal.Oversized {
 				b.t.Errorf("%d of %.30s got %q", tooMany, command, o.Reason)
 			}
 		}

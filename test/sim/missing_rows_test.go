@@ -10,6 +10,7 @@ import (
 
 	"atoll/internal/api/server"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
@@ -300,11 +301,11 @@ func TestAVersionStandsOnlyForMembersThatItsNodeShows(t *testing.T) {
 		b.runs("a-2", "SADD requests near")
 		watch := func() string {
 			refusal := "no answer"
-			b.Machine("a-2").Read(&cache.Read{Keys: [][]byte{[]byte("requests")}, Conflicts: true, Part: store.Part{Count: true, Guards: true}, Done: func(a cache.Answer) { refusal = a.Refusal }})
+			b.Machine("a-2").Read(&cache.Read{Keys: [][]byte{[]byte("requests")}, Conflicts: true, Part: store.Part{Count: true, Guards: true}, Done: func(a cache.Answer) { refusal = a.Refusal.String() }})
 			b.Run(100 * ms)
 			return refusal
 		}
-		if got := watch(); got != cache.OnItsWay {
+		if got := watch(); got != refusal.OnItsWay.String() {
 			b.t.Errorf("with the members %q, a read of the version got %q", b.contents(b.Machine("a-2"), "requests"), got)
 		}
 		if b.awaitMerge(); watch() != "" {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/test/drill/scenario"
 )
@@ -31,7 +32,7 @@ func TestOpenAHalfMergedCollectionRefusesRename(t *testing.T) {
 		b.runs("a-1", "SADD crew bo")
 		b.cutMergeShort()
 		o := b.runAll("a-1", "RENAME crew all")[0]
-		b.expectFailure(o.Fate == order.Refused && o.Reason == order.Unmerged, "RENAME ended as %+v", o)
+		b.expectFailure(o.Fate == order.Refused && o.Reason.Code == refusal.Unmerged, "RENAME ended as %+v", o)
 		b.Do("{do: heal}")
 		b.awaitMerge()
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/stream"
 	"atoll/internal/island/order"
 )
@@ -15,7 +16,7 @@ import (
 func (b bench) goesOnInAMerge(node, command string) (reply []byte, saved bool) {
 	b.t.Helper()
 	o := b.runAll(node, command)[0]
-	lacksRows := o.Fate == order.Refused && (o.Reason == order.Unmerged || o.Reason == order.OnItsWay)
+	lacksRows := o.Fate == order.Refused && (o.Reason.Code == refusal.Unmerged || o.Reason.Code == refusal.OnItsWay)
 	if saved = o.Fate == order.Saved && o.Results[0].Status == record.Applied; !saved && !lacksRows {
 		b.t.Fatalf("%s ended as %+v", command, o)
 	}

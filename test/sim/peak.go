@@ -117,7 +117,7 @@ func (p *Peak) read(m *Machine, count int) {
 		keys[i] = p.keys.DrawRead(p.w.rand, m.spec.Site)
 	}
 	m.Read(&cache.Read{Keys: keys, Done: func(a cache.Answer) {
-		if a.Refusal != "" {
+		if a.Refusal.Given() {
 			p.ReadsRefused += count
 		} else {
 			p.ReadWaits.Add(p.w.now - due)
@@ -180,7 +180,7 @@ func (o *offered) attempt() {
 
 func (o *offered) compare(ready func(func())) {
 	o.at.Read(&cache.Read{Keys: [][]byte{o.op.Key}, Done: func(a cache.Answer) {
-		if a.Refusal != "" {
+		if a.Refusal.Given() {
 			ready(o.retry)
 			return
 		}

@@ -105,7 +105,7 @@ func TestAKeeperThatRestartsInAMergeServesTheOtherKeys(t *testing.T) {
 		b.wantRead(m.ID, "far", "new")
 		snapshot := &cache.Read{Keys: [][]byte{{}}, Conflicts: true, Part: store.Part{Count: true, Take: true}, Deadline: b.now + time.Second}
 		snapshot.Done = func(a cache.Answer) {
-			if a.Refusal == "" {
+			if !a.Refusal.Given() {
 				b.t.Error("it takes a snapshot without that key")
 			}
 		}
@@ -216,7 +216,7 @@ func (b bench) partial(node string, keys ...string) (partial []string) {
 	read := func(key string, part store.Part) store.Info {
 		var answer *cache.Answer
 		b.Machine(node).Read(&cache.Read{Keys: [][]byte{[]byte(key)}, Atomic: part.Take, Conflicts: true, Part: part, Done: func(a cache.Answer) { answer = &a }})
-		if !b.RunUntil(2*commandLimit, func() bool { return answer != nil }) || answer.Refusal != "" || answer.Infos[0].Err != nil {
+		if !b.RunUntil(2*commandLimit, func() bool { return answer != nil }) || answer.Refusal.Given() || answer.Infos[0].Err != nil {
 			b.t.Fatalf("%s gives no snapshot: %+v", node, answer)
 		}
 		return answer.Infos[0]

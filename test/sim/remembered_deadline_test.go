@@ -27,7 +27,7 @@ func TestACacheServesNoValueThatItRemembersPastItsDeadline(t *testing.T) {
 				answers, late := 0, 0
 				for end := b.now + 6*time.Second; b.now < end; b.Run(10 * ms) {
 					b.Machine("a-2").Read(&cache.Read{Keys: read.Keys, Query: read.Query, Done: func(a cache.Answer) {
-						if a.Refusal != "" {
+						if a.Refusal.Given() {
 							return
 						}
 						if answers++; a.Page == nil && a.Infos[0].Exists ||

@@ -34,7 +34,7 @@ func (w *World) runResolver(m *Machine) {
 		return
 	}
 	m.Read(&cache.Read{Keys: [][]byte{key}, Conflicts: true, Done: func(a cache.Answer) {
-		if a.Refusal != "" || len(a.Infos[0].Conflicts) == 0 {
+		if a.Refusal.Given() || len(a.Infos[0].Conflicts) == 0 {
 			return
 		}
 		version := pick(w.rand, a.Infos[0].Conflicts...).Version
@@ -59,7 +59,7 @@ func (w *World) CheckResolved() error {
 		key, first := resolvedKey(i), ""
 		for _, m := range w.machines {
 			answer := w.Inspect(m, key)
-			if answer.Refusal != "" {
+			if answer.Refusal.Given() {
 				return fmt.Errorf("%s refused %s: %s", m.ID, key, answer.Refusal)
 			}
 			if got := fmt.Sprint(answer.Infos[0]); first == "" {

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/island/room"
 	"atoll/internal/role/cache"
@@ -31,11 +31,11 @@ func photo(prefix string, i int) record.Op {
 }
 
 // fillStore writes until the store is full, and returns how many values were saved, and the refusal.
-func (b bench) fillStore(node, prefix string) (saved int, refusal string) {
+func (b bench) fillStore(node, prefix string) (saved int, reason string) {
 	b.t.Helper()
 	for ; saved < 100; saved++ {
-		if o := b.try(node, photo(prefix, saved)); strings.HasPrefix(o.Reason, phrase.StoreFull) {
-			return saved, o.Reason
+		if o := b.try(node, photo(prefix, saved)); o.Reason.Code == refusal.StoreFull {
+			return saved, o.Reason.String()
 		} else if o.Fate != order.Saved {
 			b.t.Fatalf("%+v", o)
 		}
@@ -59,7 +59,7 @@ func TestAFullStoreRefusesOnlyWhatWouldGrowIt(t *testing.T) {
 		b.save("a-4", photo("photo", 0))
 		b.save("a-4", ifAbsent("photo1", strings.Repeat("y", 60_000)))
 		for _, op := range []record.Op{setOp("photo1", strings.Repeat("y", 30_001)), {Kind: record.Incr, Key: []byte("new"), Delta: 1}} {
-			if o := b.try("a-1", op); o.Reason != refusal {
+			if o := b.try("a-1", op); o.Reason.String() != refusal {
 				b.t.Errorf("%s: %+v", op.Key, o)
 			}
 			if o := b.tryAll("a-1", record.Once(nil, []byte("id"), []record.Op{op})...); o.Fate != order.Saved || o.Results[0].Verdict() != record.StoreFull {
@@ -80,7 +80,7 @@ func TestDeletedKeysCountTowardsTheLimit(t *testing.T) {
 		b.limitStores(testLimit, "a-0")
 		for i := 0; ; i++ {
 			key := fmt.Append(nil, i, strings.Repeat("k", 1000), i)
-			if o := b.tryAll("a-1", record.Op{Key: key}, record.Op{Kind: record.Del, Key: key}); strings.HasPrefix(o.Reason, phrase.StoreFull) {
+			if o := b.tryAll("a-1", record.Op{Key: key}, record.Op{Kind: record.Del, Key: key}); o.Reason.Code == refusal.StoreFull {
 				return
 			} else if i > 3000 {
 				b.t.Fatal("the markers have grown to three times the limit")

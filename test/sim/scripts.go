@@ -64,7 +64,7 @@ func (w *World) useScript(m *Machine) {
 // replyOf is that of a script, or else why it has none.
 func replyOf(o order.Outcome) string {
 	if o.Fate != order.Saved {
-		return o.Reason
+		return o.Reason.String()
 	}
 	return string(o.Results[len(o.Results)-1].Old)
 }

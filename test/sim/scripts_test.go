@@ -9,6 +9,7 @@ import (
 
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/test/drill/scenario"
 )
@@ -78,10 +79,10 @@ func TestEndlessScriptsGetOnlyAShareOfTheHost(t *testing.T) {
 		}
 		b.Run(100 * ms)
 		b.set("a-3", "plain", "1")
-		if b.expectReply("a-3", ":2", evalOps("return redis.call('INCR', KEYS[1])", 1, "plain")); replies[order.Busy] > 0 {
+		if b.expectReply("a-3", ":2", evalOps("return redis.call('INCR', KEYS[1])", 1, "plain")); replies[refusal.HostBusy.String()] > 0 {
 			b.t.Error("other writes waited for the endless scripts")
 		}
-		if b.Run(3 * time.Second); replies[order.Overran] < 10 || replies[order.Overran] > 40 || replies[order.Overran]+replies[order.Busy] != 200 {
+		if b.Run(3 * time.Second); replies[refusal.Overran.String()] < 10 || replies[refusal.Overran.String()] > 40 || replies[refusal.Overran.String()]+replies[refusal.HostBusy.String()] != 200 {
 			b.t.Errorf("they got %v", replies)
 		}
 		b.expectReply("a-3", ":1", evalOps("for i = 1, 1e5 do end return 1", 0))

@@ -124,7 +124,7 @@ func TestACacheThatChangesSidesDoesNotCallAHistoryEmpty(t *testing.T) {
 		b.Run(8 * time.Second)
 		b.set("a-7", "k", "since")
 		b.Run(time.Second)
-		if got := b.Inspect(b.Machine("a-7"), []byte("k")); got.Refusal != "" || string(got.Infos[0].Value) != "since" || got.Infos[0].Err != cache.ErrHistoryUnknown {
+		if got := b.Inspect(b.Machine("a-7"), []byte("k")); got.Refusal.Given() || string(got.Infos[0].Value) != "since" || got.Infos[0].Err != cache.ErrHistoryUnknown {
 			b.t.Errorf("it gives %+v", got.Infos)
 		}
 		b.Do("{do: heal}")

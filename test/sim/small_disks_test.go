@@ -3,12 +3,11 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
-	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/island/room"
 	"atoll/internal/storage/disk"
@@ -39,7 +38,7 @@ func (b bench) writeUntilFull(most int, op func(i int) record.Op) (saved int) {
 		switch o := b.try("a-0", op(saved)); {
 		case o.Fate == order.Saved:
 			saved, tries = saved+1, 0
-		case !strings.HasPrefix(o.Reason, phrase.StoreFull):
+		case o.Reason.Code != refusal.StoreFull:
 			b.t.Fatalf("write %d: %s%s", saved, o.Reason, b.Describe())
 		default:
 			tries++

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 	"atoll/test/drill/scenario"
@@ -35,9 +36,9 @@ func (b bench) servedThroughout(d time.Duration, nodes ...string) {
 					faults = append(faults, fmt.Sprintf("a %s on %s took %v: %q", what, id, b.now-began, refusal))
 				}
 			}
-			b.Machine(id).Read(&cache.Read{Keys: [][]byte{[]byte("k")}, Done: func(a cache.Answer) { note("read", a.Refusal) }})
+			b.Machine(id).Read(&cache.Read{Keys: [][]byte{[]byte("k")}, Done: func(a cache.Answer) { note("read", a.Refusal.String()) }})
 			if (b.now/(5*time.Millisecond))%10 == 0 {
-				b.Machine(id).Write(&order.Request{Ops: []record.Op{addOne}, Done: func(o order.Outcome) { note("write", o.Reason+o.ID) }})
+				b.Machine(id).Write(&order.Request{Ops: []record.Op{addOne}, Done: func(o order.Outcome) { note("write", o.Reason.String()+o.ID) }})
 			}
 		}
 	}
@@ -118,7 +119,7 @@ func TestAKeeperThatReturnsDoesNotTellItsCachesThatItIsAlone(t *testing.T) {
 			for end := b.now + 1500*time.Millisecond; b.now < end; b.Run(time.Millisecond) {
 				for _, m := range b.machines[3:] {
 					m.Read(&cache.Read{Keys: [][]byte{[]byte("k")}, Done: func(a cache.Answer) {
-						if a.Refusal == order.Alone && !m.Node.Hopeless() {
+						if a.Refusal.Code == refusal.Alone && !m.Node.Hopeless() {
 							b.t.Fatalf("%s says that it is alone:%s", m.ID, b.Describe())
 						}
 					}})

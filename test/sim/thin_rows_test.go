@@ -9,6 +9,7 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 	"atoll/test/drill/scenario"
@@ -80,7 +81,7 @@ func (s *samples) inTens(b bench, node string, part func(sampleSet) string) (out
 		outcomes = append(outcomes, b.runAll(node, ten...)...)
 	}
 	for i, commands := range s.transactions(part) {
-		if outcomes[i].Reason == order.OnItsWay {
+		if outcomes[i].Reason.Code == refusal.OnItsWay {
 			outcomes[i] = b.runAll(node, commands)[0]
 		}
 	}

@@ -141,7 +141,7 @@ func TestAScanOfACutOffSiteListsNoRow(t *testing.T) {
 		b.cutAfter(func() { b.command("isle-0", "ward", "HSET beds 1") })
 		var keys []string
 		b.Machine("isle-0").Read(&cache.Read{Query: &store.Query{Listing: store.Keys, Match: glob.NewSet("*ward*"), From: []byte("w"), Limit: 20}, Done: func(a cache.Answer) {
-			for i := 0; a.Refusal == "" && i < len(a.Page.Entries); i++ {
+			for i := 0; !a.Refusal.Given() && i < len(a.Page.Entries); i++ {
 				keys = append(keys, string(a.Page.Entries[i].Key))
 			}
 		}})

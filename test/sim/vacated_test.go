@@ -16,7 +16,7 @@ import (
 func (b bench) exists(node, key string) string {
 	text := "refused"
 	b.Machine(node).Read(&cache.Read{Keys: [][]byte{[]byte(key)}, Presence: true, Done: func(a cache.Answer) {
-		if a.Refusal == "" {
+		if !a.Refusal.Given() {
 			text = map[bool]string{true: "yes", false: "no"}[a.Infos[0].Exists]
 		}
 	}})

@@ -154,7 +154,7 @@ func (w *World) Inspect(m *Machine, keys ...[]byte) (answer cache.Answer) {
 		m.Read(&cache.Read{Keys: chunk, Conflicts: true, Done: func(a cache.Answer) {
 			answer.Infos, answer.Refusal, done = append(answer.Infos, a.Infos...), a.Refusal, true
 		}})
-		if w.RunUntil(2*commandLimit, func() bool { return done }); answer.Refusal != "" {
+		if w.RunUntil(2*commandLimit, func() bool { return done }); answer.Refusal.Given() {
 			break
 		}
 	}
@@ -194,7 +194,7 @@ func (w *World) dump(m *Machine, at time.Duration) (whole, floorless check.Dump)
 		keys = append(keys, []byte(keyName(key)))
 	}
 	answer := w.Inspect(m, keys...)
-	if answer.Refusal != "" {
+	if answer.Refusal.Given() {
 		w.failf("%s refused the last reads: %s", m.ID, answer.Refusal)
 	}
 	for i, info := range answer.Infos {

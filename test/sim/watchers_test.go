@@ -12,6 +12,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
@@ -148,7 +149,7 @@ func (o *observer) scan() {
 	o.scanning = true
 	q := &store.Query{Listing: store.Keys, Match: glob.NewSet("key:*"), Limit: 1 + o.w.rand.IntN(o.w.Keys), From: from}
 	o.Read(&cache.Read{Query: q, Deadline: o.Clock() + commandLimit, Done: func(a cache.Answer) {
-		if o.scanning = false; a.Refusal != "" {
+		if o.scanning = false; a.Refusal.Given() {
 			return
 		}
 		got := versions{}
@@ -182,7 +183,7 @@ func (o *observer) verify(t *testing.T) {
 	for i := range uint32(o.w.Keys) {
 		key := keyName(i)
 		a := o.w.Inspect(o.Machine, []byte(key))
-		if a.Refusal != "" {
+		if a.Refusal.Given() {
 			t.Fatalf("%s refuses reads: %s", o.ID, a.Refusal)
 		}
 		if a.Infos[0].Exists {
@@ -293,15 +294,15 @@ func TestACacheThatStraysStillListsWhatItHasShown(t *testing.T) {
 		b.set("a-7", "bed:1", "only in a")
 		b.Do("{do: split, sides: [[b, a-7], [rest]]}")
 		b.Run(3 * time.Second)
-		if a := list(store.Keys); a.Refusal != "" || len(a.Page.Entries) != 2 || string(a.Page.Entries[0].Key) != "bed:1" {
+		if a := list(store.Keys); a.Refusal.Given() || len(a.Page.Entries) != 2 || string(a.Page.Entries[0].Key) != "bed:1" {
 			b.t.Errorf("a scan gave %+v", a)
 		}
-		if a := list(store.Count); a.Refusal != cache.BelowFloor {
+		if a := list(store.Count); a.Refusal.Code != refusal.BelowFloor {
 			b.t.Errorf("a count gave %+v", a)
 		}
 		b.Do("{do: heal}")
 		b.awaitValues("bed:1", "only in a")
-		if a := list(store.Count); a.Refusal != "" || a.Page.Count < 2 {
+		if a := list(store.Count); a.Refusal.Given() || a.Page.Count < 2 {
 			b.t.Errorf("after the merge, a count gave %+v", a)
 		}
 	})

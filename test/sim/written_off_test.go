@@ -115,7 +115,7 @@ func TestAWrittenOffSiteLowersNoVersion(t *testing.T) {
 			for end := b.now + d; b.now < end; b.Run(100 * ms) {
 				for _, node := range siteB {
 					for _, key := range []string{"freed", "set", "counted", "deleted", "untouched"} {
-						if a, at := b.Inspect(b.Machine(node), []byte(key)), [2]string{node, key}; a.Refusal == "" {
+						if a, at := b.Inspect(b.Machine(node), []byte(key)), [2]string{node, key}; !a.Refusal.Given() {
 							if version := a.Infos[0].Version; version < versions[at] || key == "untouched" && versions[at] != "" && version != versions[at] {
 								b.t.Fatalf("the version of %v went from %q to %q", at, versions[at], version)
 							}

@@ -6,14 +6,14 @@ import (
 
 	"atoll/client"
 	"atoll/cmd/atoll/bulk/backup"
-	"atoll/internal/island/order"
+	"atoll/internal/data/refusal"
 )
 
 func TestABatchWithTooMuchOldDataIsWrittenInParts(t *testing.T) {
 	written := 0
 	err := inParts(make([]backup.Record, 500), func(part []backup.Record) error {
 		if len(part) > 100 {
-			return fmt.Errorf("%w: %s", client.ErrRejected, order.Oversized)
+			return fmt.Errorf("%w: %s", client.ErrRejected, refusal.Oversized)
 		}
 		written += len(part)
 		return nil

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/fresh"
-	"atoll/internal/island/order"
 )
 
 const (
@@ -49,7 +49,7 @@ func (c *conn) awaitsProof(k *call) bool {
 	case a.caughtUp.Load():
 		return false
 	case b.Hopeless():
-		k.refusal = "STALE " + order.Alone
+		k.refusal = refusal.Of(refusal.Alone).OfRead()
 	case c.now >= deadline:
 		k.refusal = "STALE " + noProof
 	default:

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -236,7 +237,7 @@ func TestAFirstRefusalInvitesAResendOnlyIfNothingCanFollow(t *testing.T) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		for _, r := range f.waiting[:requests] {
-			r.Done(order.Outcome{Fate: order.Refused, Reason: "no host"})
+			r.Done(order.Outcome{Fate: order.Refused, Reason: refusal.Saying("no host")})
 		}
 		f.waiting = f.waiting[requests:]
 	}

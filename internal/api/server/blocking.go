@@ -11,8 +11,8 @@ import (
 	"atoll/internal/data/glob"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/stream"
-	"atoll/internal/island/order"
 )
 
 // A command with BLOCK that finds nothing stays at the front of its queue, and runs again each time that one of its keys changes.
@@ -82,7 +82,7 @@ func awaitsMerge(k *call, reply []byte) bool {
 	if k.is(read) {
 		return bytes.HasPrefix(reply, []byte("-STALE"))
 	}
-	return k.cmd != waitingCommand && (bytes.HasPrefix(reply, []byte("-TRYAGAIN "+order.Unmerged)) || bytes.HasPrefix(reply, []byte("-TRYAGAIN "+order.OnItsWay)))
+	return k.cmd != waitingCommand && (bytes.HasPrefix(reply, []byte("-TRYAGAIN "+refusal.Unmerged.String())) || bytes.HasPrefix(reply, []byte("-TRYAGAIN "+refusal.OnItsWay.String())))
 }
 
 // waitsOutAnotherType reports whether a reader goes on waiting, though one of its keys holds another type now.

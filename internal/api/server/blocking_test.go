@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/island/order"
+	"atoll/internal/data/refusal"
 	"atoll/internal/role/cache"
 )
 
@@ -25,7 +25,7 @@ func TestABlockedReaderWaitsOutAGapButNotAStaleNode(t *testing.T) {
 
 func TestABlockedConsumerWaitsOutAMerge(t *testing.T) {
 	const next = "XREADGROUP GROUP g ann BLOCK 700 STREAMS log >"
-	for _, reason := range []string{order.Unmerged, order.OnItsWay} {
+	for _, reason := range []refusal.Refusal{refusal.Of(refusal.Unmerged), refusal.Of(refusal.OnItsWay)} {
 		f := start(t, Config{Timeout: 200 * time.Millisecond})
 		f.mu.Lock()
 		f.expiry.Reason, f.stalled, f.early = reason, true, 100*time.Millisecond
@@ -90,7 +90,7 @@ func TestABlockedReaderIsToldThatNoKeeperIsInReach(t *testing.T) {
 		for {
 			select {
 			case r := <-f.reads:
-				r.Done(cache.Answer{Refusal: order.NoKeeper})
+				r.Done(cache.Answer{Refusal: refusal.Of(refusal.NoKeeper)})
 			case <-t.Context().Done():
 				return
 			}

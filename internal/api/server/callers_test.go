@@ -15,6 +15,7 @@ import (
 
 	"atoll/internal/api/guard"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -74,7 +75,7 @@ func TestASetWhoseClientHasGoneGoesBeneathTheIncrementsThatAreSaved(t *testing.T
 	serving.Go(release)
 	time.Sleep(100 * time.Millisecond)
 	next.send("INCR k")
-	f.takeWaiting().Done(order.Outcome{Fate: order.Refused, Reason: "no host"})
+	f.takeWaiting().Done(order.Outcome{Fate: order.Refused, Reason: refusal.Saying("no host")})
 	f.resume()
 	saved.expect(":3")
 	next.expect(":104")

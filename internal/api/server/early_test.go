@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -39,7 +40,7 @@ func TestWritesToLargeKeysShareNoLargeRequest(t *testing.T) {
 	for ops := 0; ops < 10; {
 		r := f.takeWaiting()
 		if ops += len(r.Ops); ops == 10 && len(r.Ops) == 5 {
-			r.Done(order.Outcome{Fate: order.Refused, Reason: order.Oversized})
+			r.Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(refusal.Oversized)})
 		} else if len(r.Ops) > 4 {
 			t.Fatalf("a request of %d ops", len(r.Ops))
 		} else {

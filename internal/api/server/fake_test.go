@@ -16,6 +16,7 @@ import (
 	"atoll/internal/api/resp"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/status"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
@@ -58,7 +59,7 @@ const pulseEvery = 50 * time.Millisecond
 
 func start(t testing.TB, cfg Config) *fake {
 	f := &fake{t: t, store: store.New(), born: time.Now(), reads: make(chan *cache.Read, maxQueued),
-		expiry: order.Outcome{Fate: order.Refused, Reason: "no host"}}
+		expiry: order.Outcome{Fate: order.Refused, Reason: refusal.Saying("no host")}}
 	f.held.Store(new(frontier.Frontier))
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
@@ -143,7 +144,7 @@ func (f *fake) Read(r *cache.Read) {
 		f.reads <- r
 	case f.stuck.Load():
 	case f.stale.Load() || !f.Held().Covers(r.Need):
-		r.Done(cache.Answer{Refusal: "behind"})
+		r.Done(cache.Answer{Refusal: refusal.Saying("behind")})
 	default:
 		held := f.Held()
 		for !f.store.Sort() {

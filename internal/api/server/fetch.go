@@ -11,6 +11,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
@@ -65,7 +66,7 @@ func (f *fetch) land(answer cache.Answer) {
 
 // recycle takes a fetch that no call needs. A refused one may still be in use.
 func (f *fetch) recycle() {
-	if f.result == nil || f.result.Refusal != "" || f.closed || f.read.Conflicts {
+	if f.result == nil || f.result.Refusal.Given() || f.closed || f.read.Conflicts {
 		return
 	}
 	clear(f.read.Keys)
@@ -221,14 +222,14 @@ func (c *conn) collect() {
 			if c.now < c.overdue(f) {
 				return false
 			}
-			f.result = &delivery{Answer: cache.Answer{Refusal: "this node is not keeping up"}}
+			f.result = &delivery{Answer: cache.Answer{Refusal: refusal.Of(refusal.NotKeepingUp)}}
 		}
 		for i := 0; f.listed && i < len(f.read.Keys); i++ {
 			if hash := hashKey(f.read.Keys[i]); c.fetching[hash] == f {
 				delete(c.fetching, hash)
 			}
 		}
-		if f.result.Refusal != "" {
+		if f.result.Refusal.Given() {
 			c.retry(f)
 		} else if f.calls > 0 {
 			c.weigh(f)
@@ -282,14 +283,14 @@ func (c *conn) answerFetched(k *call) bool {
 	case result == nil:
 		c.wakeBy(c.overdue(k.fetch))
 		return false
-	case result.Refusal == cache.TooLarge && k.end-k.first == len(k.fetch.read.Keys) && k.picks != nil:
+	case result.Refusal.Code == refusal.AnswerTooLarge && k.end-k.first == len(k.fetch.read.Keys) && k.picks != nil:
 		c.fail(k, errTooManyMembers)
-	case result.Refusal == cache.TooLarge && k.end-k.first == len(k.fetch.read.Keys):
+	case result.Refusal.Code == refusal.AnswerTooLarge && k.end-k.first == len(k.fetch.read.Keys):
 		c.fail(k, fmt.Sprintf("ERR %s: the limit on a cache is %d bytes", phrase.ReplyTooLarge, cache.MaxAnswerBytes))
-	case result.Refusal != "" && c.server.backend.Status().Blank:
+	case result.Refusal.Given() && c.server.backend.Status().Blank:
 		c.fail(k, "STALE "+phrase.NoKeeper+" is in reach: each node here is empty, or has lost its meta file")
-	case result.Refusal != "":
-		c.fail(k, "STALE "+result.Refusal)
+	case result.Refusal.Given():
+		c.fail(k, result.Refusal.OfRead())
 	default:
 		c.fetched = fetched{result.Infos[k.first:k.end], result.Age, result.Page}
 		done := c.readFrom(&c.fetched, k)

@@ -10,6 +10,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
@@ -56,11 +57,11 @@ func (f *fake) answer(r *cache.Read) {
 		}
 		answer.Infos, size = append(answer.Infos, info), size+len(info.Value)
 		if string(key) == "lost" {
-			answer.Refusal = "no keeper"
+			answer.Refusal = refusal.Saying("no keeper")
 		}
 	}
 	if size > maxAnswerBytes {
-		answer.Refusal = "too large"
+		answer.Refusal = refusal.Saying("too large")
 	}
 	r.Done(answer)
 }
@@ -132,12 +133,12 @@ func TestACountAndAListOfOneHistoryShareAFetch(t *testing.T) {
 
 	// A list that is too long for a cache costs the count nothing.
 	c.send("ATOLL.GET k", "ATOLL.CONFLICTS k")
-	f.nextRead("k k").Done(cache.Answer{Refusal: cache.TooLarge})
+	f.nextRead("k k").Done(cache.Answer{Refusal: refusal.Of(refusal.AnswerTooLarge)})
 	count := f.nextRead("k")
 	if f.answer(count); !count.Part.Count {
 		t.Error("the count asks for the whole list again")
 	}
-	f.nextRead("k").Done(cache.Answer{Refusal: cache.TooLarge})
+	f.nextRead("k").Done(cache.Answer{Refusal: refusal.Of(refusal.AnswerTooLarge)})
 	c.expect(counted, "-ERR...")
 }
 
@@ -196,7 +197,7 @@ func TestRoleChangesUnderAWaitingRead(t *testing.T) {
 	r := f.nextRead("a")
 	f.stale.Store(false)
 	f.cache.Store(false)
-	r.Done(cache.Answer{Refusal: "no keeper"})
+	r.Done(cache.Answer{Refusal: refusal.Saying("no keeper")})
 	c.expect("1")
 }
 
@@ -250,7 +251,7 @@ func TestTokensSurviveAShrinkingNode(t *testing.T) {
 		t.Error("the token did not go along")
 	}
 	f.mu.Unlock()
-	r.Done(cache.Answer{Refusal: "behind"})
+	r.Done(cache.Answer{Refusal: refusal.Saying("behind")})
 	roamer.expect("-STALE behind", "-STALE behind")
 	f.resume()
 }

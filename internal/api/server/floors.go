@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/secret"
 	"atoll/internal/data/session"
 	"atoll/internal/island/order"
@@ -67,7 +68,7 @@ func (c *conn) awaitsFloor(k *call, ops []record.Op) bool {
 	}
 	wait := c.waitForKeys(ops)
 	if trip := c.server.cfg.WriteTrip; wait > 0 && trip != nil && c.now+wait+trip()*3/2 > deadline {
-		k.refusal = "TRYAGAIN " + order.AfterDoubt
+		k.refusal = "TRYAGAIN " + refusal.AfterDoubt.String()
 		return false
 	}
 	wait = max(wait, c.waitFor(c.taken.Floor))

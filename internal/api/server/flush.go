@@ -40,7 +40,7 @@ func (c *conn) flushKeys(args [][]byte) {
 		answer, ok := await(ctx, func(done func(cache.Answer)) {
 			b.Read(&cache.Read{Query: query, Need: c.brought, Deadline: c.now + c.server.hold, Done: done})
 		})()
-		return answer, ok && answer.Refusal == ""
+		return answer, ok && !answer.Refusal.Given()
 	}
 	for pages := 1; !wrapped || from < first; pages++ {
 		if pages%pagesPerCount == 0 { // a round of nothing but markers may take longer than any command has

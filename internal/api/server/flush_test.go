@@ -3,6 +3,7 @@ package server
 import (
 	"testing"
 
+	"atoll/internal/data/refusal"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
@@ -43,7 +44,7 @@ func TestAFlushBeginsWhereTheLastOneStoppedAndGoesRound(t *testing.T) {
 	}
 	ana.send("FLUSHDB")
 	list("", "a", "b")
-	(<-f.reads).Done(cache.Answer{Refusal: "out of time"})
+	(<-f.reads).Done(cache.Answer{Refusal: refusal.Saying("out of time")})
 	ana.expect("-UNCERTAIN...")
 	ana.send("FLUSHDB")
 	list("b", "b", "")

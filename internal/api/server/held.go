@@ -5,7 +5,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/phrase"
-	"atoll/internal/role/cache"
+	"atoll/internal/data/refusal"
 )
 
 // A want is what a held command waits for.
@@ -83,6 +83,6 @@ func (c *conn) refuseOrHoldTorn(k *call, mending bool, mark uint64) bool {
 		c.server.wakeWhen(c, want{intact: true, tornAt: &mark})
 		return false
 	}
-	c.fail(k, "STALE "+cache.OutOfStep)
+	c.fail(k, refusal.Of(refusal.OutOfStep).OfRead())
 	return true
 }

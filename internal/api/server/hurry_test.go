@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -17,7 +18,7 @@ func TestAReadBehindAHeldWriteHurriesIt(t *testing.T) {
 	f.dial().send("SET team here", "GET early", "SET team there")
 	f.awaitOps(2)
 	time.Sleep(2 * time.Second)
-	f.takeWaiting().Done(order.Outcome{Fate: order.Refused, Reason: order.NoHost})
+	f.takeWaiting().Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(refusal.NoHost)})
 	c.send("SET young write", "ATOLL.RECEIPT")
 	f.awaitOps(1)
 	c.send("GET beds")

@@ -97,7 +97,7 @@ func (c *conn) countAtKeeper() (_ store.Page, ok bool) {
 	answer, ok := await(ctx, func(done func(cache.Answer)) {
 		b.Read(&cache.Read{Query: &store.Query{Listing: store.Count}, Deadline: b.Now() + tokenWait, Done: done})
 	})()
-	if !ok || answer.Refusal != "" {
+	if !ok || answer.Refusal.Given() {
 		return store.Page{}, false
 	}
 	return answer.Page.Page, true

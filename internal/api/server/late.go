@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"atoll/internal/api/meter"
-	"atoll/internal/island/order"
+	"atoll/internal/data/refusal"
 )
 
 // A lateRun stands in the queue for any number of commands that were refused
@@ -33,7 +33,7 @@ var lateRefusals = [...]string{
 	lateRead:   "STALE out of time",
 	lateOther:  "ERR out of time",
 	lateResent: errResent,
-	lateExcess: "TRYAGAIN " + order.TooFast,
+	lateExcess: "TRYAGAIN " + refusal.TooFast.String(),
 }
 
 // cutoff is when it becomes too late to take up the next command.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -96,7 +97,7 @@ func (c *conn) noteHostLeftOut(k *call) {
 		}
 		c.giveWay(f, skipped)
 	case f.outcome.Fate == order.Uncertain:
-	case f.gone && f.outcome.Reason == order.TooLate && turn.Session == 0: // a session has said which of its writes is the later
+	case f.gone && f.outcome.Reason.Code == refusal.TooLate && turn.Session == 0: // a session has said which of its writes is the later
 		c.giveWay(f, ops)
 	default:
 		c.noteLeftOut(ops)
@@ -117,7 +118,7 @@ func (c *conn) reportLeftOut() {
 		ops[0].Turn = c.turn(ops)
 		s.backend.Write(&order.Request{Ops: ops, Session: uint32(c.id), Deadline: s.backend.Now() + s.hold, Done: func(o order.Outcome) {
 			if o.Fate != order.Saved {
-				log.Warn("values that were left out may be in no history", "reason", o.Reason)
+				log.Warn("values that were left out may be in no history", "reason", o.Reason.String())
 			}
 		}})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"atoll/internal/api/guard"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -96,7 +97,7 @@ func TestAHalfClosedClientsScriptRunsBesideASetterOfAKeyThatItReads(t *testing.T
 func TestWhatTheHostLeavesOutIsCountedAndKept(t *testing.T) {
 	for name, outcome := range map[string]order.Outcome{
 		"in part": {Results: []record.Result{{Status: record.OutOfTurn}, {}}},
-		"whole":   {Fate: order.Refused, Reason: order.TooLate},
+		"whole":   {Fate: order.Refused, Reason: refusal.Of(refusal.TooLate)},
 	} {
 		f := start(t, Config{})
 		f.stall()

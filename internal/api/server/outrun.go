@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -41,7 +42,7 @@ func (c *conn) noteFate(k *call, o *order.Outcome) {
 	}
 	sending := c.heard - k.arrived
 	piles := len(c.pieces) > 0 && sending > hold/2+max(r.stall, gap)
-	if (piles || o.Reason == order.TooFast && sending > briefBurst && c.server.backend.Allowance().Overloaded) && c.blockedAt == 0 {
+	if (piles || o.Reason.Code == refusal.TooFast && sending > briefBurst && c.server.backend.Allowance().Overloaded) && c.blockedAt == 0 {
 		r.until = c.now + hold
 	}
 }

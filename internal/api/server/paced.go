@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"atoll/internal/data/refusal"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
@@ -12,7 +13,7 @@ import (
 // gateWidth is how many connections may be through one gate. Thousands at once would leave the node's loop no processor.
 const gateWidth = 2
 
-var errBusy, errOnItsWay = errors.New(cache.Busy), errors.New(cache.OnItsWay)
+var errBusy, errOnItsWay = errors.New(refusal.ReaderBusy.String()), errors.New(refusal.OnItsWay.String())
 
 // gates bound the scans, large reads of members and reads of history that connections do on the node's own copy. A read of
 // history has its first turn at one gate and the rest at another, so a short one never waits for a long one.
@@ -98,16 +99,16 @@ func (p paced) Query(q store.Query) (store.Page, error) {
 		return p.Store.Query(q)
 	}
 	var search *store.Search
-	refusal := errBusy
+	why := errBusy
 	if !p.through(p.c.server.gates.scans, func() bool {
 		if !p.Sort() {
-			refusal = errors.New(cache.StillSorting)
+			why = errors.New(refusal.StillSorting.String())
 			return false
 		}
 		search = p.BeginSearch(q)
 		return true
 	}) {
-		return store.Page{}, refusal
+		return store.Page{}, why
 	}
 	if !search.Done() && !p.readHistory(search.Turn) {
 		return store.Page{}, errBusy

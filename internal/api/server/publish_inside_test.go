@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -36,7 +37,7 @@ func TestOnlyATransactionThatHasJustRunPublishes(t *testing.T) {
 
 	f.requestsOf(c, 2, once)[0].Done(order.Outcome{Results: []record.Result{{Number: int64(record.Repeated)}, {Number: 1}}})
 	c.expect("[:1 -" + errNotSentAgain + "]")
-	f.requestsOf(c, 2, once)[0].Done(order.Outcome{Fate: order.Refused, Reason: order.NoHost})
+	f.requestsOf(c, 2, once)[0].Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(refusal.NoHost)})
 	c.expect("-TRYAGAIN...")
 	f.requestsOf(c, 1, "WATCH n", "MULTI", "PUBLISH alerts a", "EXEC")[0].Done(order.Outcome{Results: []record.Result{{Status: record.Outdated}}})
 	c.expect("+OK", "+OK", "+QUEUED", "[]")

@@ -9,6 +9,7 @@ import (
 
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
@@ -122,7 +123,7 @@ func (c *conn) answerFromStore(k *call) bool {
 		case k.barred(gate, s) && k.query == nil && k.picks == nil && !k.cmd.whole: // the node's loop can pull its keys
 			return c.fetchFirst(k)
 		case k.barred(gate, s):
-			c.fail(k, "STALE "+cache.OnItsWay)
+			c.fail(k, refusal.Of(refusal.OnItsWay).OfRead())
 			return true
 		case c.readsOverdue(k, s):
 			return c.fetchFirst(k)

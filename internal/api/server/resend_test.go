@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"atoll/internal/api/guard"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -239,7 +240,7 @@ func TestARefusalAheadOfAResentIncrementInvitesNoThirdAttempt(t *testing.T) {
 	again := f.dial()
 	again.send("SET a 1", "INCR b")
 	f.awaitOps(1)
-	f.takeWaiting().Done(order.Outcome{Fate: order.Refused, Reason: "no host"})
+	f.takeWaiting().Done(order.Outcome{Fate: order.Refused, Reason: refusal.Saying("no host")})
 	again.expect("-"+refusedInPart, resent)
 }
 

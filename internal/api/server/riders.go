@@ -7,8 +7,8 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
-	"atoll/internal/role/cache"
 )
 
 // A read between two writes of its key waits for the first, and the second waits for it. A pipeline of those takes a round
@@ -44,10 +44,10 @@ func (c *conn) ride() bool {
 	}
 	c.countReads(k, -1)
 	k.cmd = &command{name: q.cmd.name, kind: write, rides: true, reply: &wording{'-', func(c *conn, results []record.Result) {
-		if refusal := c.refusalNow(&call{cmd: q.cmd, args: q.args}); refusal != "" {
-			c.out.Error(asRead(refusal))
+		if denial := c.refusalNow(&call{cmd: q.cmd, args: q.args}); denial != "" {
+			c.out.Error(asRead(denial))
 		} else if c.mayOutrunNode(q) {
-			c.out.Error("STALE " + cache.OnItsWay)
+			c.out.Error(refusal.Of(refusal.OnItsWay).OfRead())
 		} else {
 			q.answerSaved(c, tx.ops, results)
 		}
@@ -148,7 +148,7 @@ func (c *conn) answerRider(k *call) {
 	case !f.landed.Load() || f.outcome.Fate == order.Uncertain || f.reordered:
 		c.fail(k, "STALE the read ran out of time behind earlier commands")
 	case f.outcome.Fate == order.Refused:
-		c.fail(k, "STALE "+f.outcome.Reason)
+		c.fail(k, f.outcome.Reason.OfRead())
 	default:
 		c.see(f.seen)
 		k.cmd.reply.write(c, f.outcome.Results[k.first:k.end])

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -64,7 +65,7 @@ func TestAReadWhoseRideFailsIsRefusedAsARead(t *testing.T) {
 		f := startFarAway(t, 6*time.Second)
 		c := f.dial()
 		for _, r := range f.requestsOf(c, 3, "SET k 1", "GET k", "SET k 2") {
-			r.Done(order.Outcome{Fate: fate, Reason: order.NoHost})
+			r.Done(order.Outcome{Fate: fate, Reason: refusal.Of(refusal.NoHost)})
 		}
 		c.expect(want, "-STALE...", want)
 	}
@@ -89,7 +90,7 @@ func TestNoReadOfMembersIsAnsweredByTheHostInAMerge(t *testing.T) {
 		c := f.dial()
 		requests := f.requestsOf(c, 3, pipeline...)
 		f.merging.Store(true)
-		endAll(requests, func(*order.Request) string { return "" })
+		endAll(requests, func(*order.Request) refusal.Code { return refusal.None })
 		c.expect(":...", "-STALE...", ":...")
 	})
 }

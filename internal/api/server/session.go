@@ -10,6 +10,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/session"
 	"atoll/internal/island/order"
 )
@@ -106,7 +107,7 @@ func (c *conn) wentOn() {
 func (c *conn) noteTurn(k *call, o *order.Outcome) {
 	if o.Fate == order.Saved {
 		c.retries = 0
-	} else if o.Reason == order.TooLate && c.now-k.arrived < c.server.hold*3/4 {
+	} else if o.Reason.Code == refusal.TooLate && c.now-k.arrived < c.server.hold*3/4 {
 		if !c.outOfTurn {
 			c.outOfTurn, c.refusedAt = true, c.now
 		} else if k.arrived-c.refusedAt > c.server.hold/2 { // its pipeline never runs dry, so wentOn does not come

@@ -9,6 +9,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/secret"
 	"atoll/internal/data/session"
 	"atoll/internal/island/order"
@@ -142,22 +143,22 @@ func TestAWriteIsDatedByTheLastReplyThatItsAppWentOnFrom(t *testing.T) {
 	f := start(t, Config{})
 	f.stall()
 	c := f.dial()
-	refuseNext := func(reason string) session.Turn {
+	refuseNext := func(reason refusal.Code) session.Turn {
 		f.awaitOps(1)
 		r := f.takeWaiting()
-		r.Done(order.Outcome{Fate: order.Refused, Reason: reason})
+		r.Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(reason)})
 		c.expect("-TRYAGAIN...")
 		return r.Ops[0].Turn
 	}
 	c.send("SET a 1")
-	plain := refuseNext("no host")
+	plain := refuseNext(refusal.NoHost)
 	c.expectToken(tokenOf(t, 0))
 	c.send("SET a 1", "GET a", "SET a 2")
-	first := refuseNext(order.TooLate)
+	first := refuseNext(refusal.TooLate)
 	c.expect("nil")
-	second := refuseNext(order.TooLate)
+	second := refuseNext(refusal.TooLate)
 	c.send("SET a 2")
-	third := refuseNext("no host")
+	third := refuseNext(refusal.NoHost)
 	if plain.Since != 0 || first.Since == 0 || second.Since != first.Since || third.Since <= second.Since || third.Joined != first.Joined {
 		t.Errorf("the turns are %+v with no token, and then %+v, %+v and %+v", plain, first, second, third)
 	}
@@ -197,7 +198,7 @@ func (f *fake) refuseAsLate(c *client, write string) session.Turn {
 	c.send(write)
 	f.awaitOps(1)
 	r := f.takeWaiting()
-	r.Done(order.Outcome{Fate: order.Refused, Reason: order.TooLate})
+	r.Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(refusal.TooLate)})
 	c.expect("-TRYAGAIN...")
 	return r.Ops[0].Turn
 }
@@ -223,7 +224,7 @@ func TestASessionIsSharedOnlyIfItsAppRetriesAndIsOvertakenAgain(t *testing.T) {
 	for range 3 {
 		f.awaitOps(1)
 		r := f.takeWaiting()
-		if r.Done(order.Outcome{Fate: order.Refused, Reason: order.TooLate}); r.Ops[0].Turn.Shared {
+		if r.Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(refusal.TooLate)}); r.Ops[0].Turn.Shared {
 			t.Fatal("a pipeline's own refusals made it shared")
 		}
 	}

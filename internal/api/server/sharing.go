@@ -2,12 +2,10 @@ package server
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
@@ -94,18 +92,7 @@ func (c *conn) noteComing(own *store.Store, op *record.Op, before int) {
 	c.unanswered[hashKey(op.Key)] = comingValue{max(was.bytes, v.bytes), was.stock || v.stock}
 }
 
-// finalCode begins the error for a refusal that one of a request's commands would get again. It is "" for any other.
-func finalCode(reason string) string {
-	switch {
-	case reason == order.Oversized, reason == order.Overran, strings.HasPrefix(reason, phrase.StoreFull):
-		return "ERR "
-	case reason == order.OnStock:
-		return "WRONGTYPE "
-	}
-	return ""
-}
-
-// suspects are the keys of shared requests that got such a refusal all the same. Their next tries go alone, and so get their own outcomes.
+// suspects are the keys of shared requests that got a final refusal all the same. Their next tries go alone, and so get their own outcomes.
 type suspects struct {
 	until atomic.Int64
 	mu    sync.Mutex

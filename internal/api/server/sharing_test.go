@@ -8,6 +8,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -21,22 +22,22 @@ func (f *fake) requestsOf(c *client, ops int, commands ...string) (requests []*o
 	return requests
 }
 
-func endAll(requests []*order.Request, refusal func(*order.Request) string) {
+func endAll(requests []*order.Request, refuses func(*order.Request) refusal.Code) {
 	for _, r := range requests {
-		if reason := refusal(r); reason != "" {
-			r.Done(order.Outcome{Fate: order.Refused, Reason: reason})
+		if reason := refuses(r); reason != refusal.None {
+			r.Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(reason)})
 		} else {
 			r.Done(order.Outcome{Results: make([]record.Result, len(r.Ops))})
 		}
 	}
 }
 
-func ifItNames(key, reason string) func(*order.Request) string {
-	return func(r *order.Request) string {
+func ifItNames(key string, reason refusal.Code) func(*order.Request) refusal.Code {
+	return func(r *order.Request) refusal.Code {
 		if slices.ContainsFunc(r.Ops, func(op record.Op) bool { return string(op.Key) == key && op.Kind == record.Del }) {
 			return reason
 		}
-		return ""
+		return refusal.None
 	}
 }
 
@@ -44,7 +45,7 @@ func TestAWriteThatMeetsAStockFailsAlone(t *testing.T) {
 	f := start(t, Config{Timeout: time.Minute})
 	c := f.dial()
 	requests := f.requestsOf(c, 5, "ATOLL.PUT beds 5", "SET a 1", "DEL old beds", "INCR b")
-	endAll(requests, ifItNames("beds", order.OnStock))
+	endAll(requests, ifItNames("beds", refusal.OnStock))
 	c.expect(":0", "+OK", "-WRONGTYPE...", ":0")
 }
 
@@ -58,9 +59,9 @@ func TestASetOfAStockSharesNoOutcome(t *testing.T) {
 	f.store.Apply(b.Finish())
 	requests := f.requestsOf(f.dial(), 5, "SET a 1", "SET b 1", "SET beds 99", "SETEX beds 10 99", "SET c 1")
 	var sizes []int
-	endAll(requests, func(r *order.Request) string {
+	endAll(requests, func(r *order.Request) refusal.Code {
 		sizes = append(sizes, len(r.Ops))
-		return ""
+		return refusal.None
 	})
 	if want := []int{2, 1, 1, 1}; !slices.Equal(sizes, want) {
 		t.Errorf("the requests have %v writes, want %v", sizes, want)
@@ -71,11 +72,11 @@ func TestWritesToAKeyThatTheirPipelineMakesLargeShareNoLargeRequest(t *testing.T
 	for _, write := range []string{"SET k " + strings.Repeat("v", 30_000), "SETRANGE k 30000 v"} {
 		f := start(t, Config{Timeout: time.Minute})
 		requests := f.requestsOf(f.dial(), 101, append([]string{write}, slices.Repeat([]string{"EXPIRE k 1000"}, 100)...)...)
-		endAll(requests, func(r *order.Request) string {
+		endAll(requests, func(r *order.Request) refusal.Code {
 			if len(r.Ops) > 10 {
 				t.Errorf("after %.20s came a request of %d ops", write, len(r.Ops))
 			}
-			return ""
+			return refusal.None
 		})
 	}
 }
@@ -83,8 +84,15 @@ func TestWritesToAKeyThatTheirPipelineMakesLargeShareNoLargeRequest(t *testing.T
 func TestWritesThatWereRefusedTogetherForGoodGoAloneAtTheirNextTry(t *testing.T) {
 	f, pipeline := start(t, Config{Timeout: time.Minute}), []string{"SET a 1", "DEL huge", "INCR b"}
 	first, second := f.dial(), f.dial()
-	endAll(f.requestsOf(first, 3, pipeline...), ifItNames("huge", order.Oversized))
+	endAll(f.requestsOf(first, 3, pipeline...), ifItNames("huge", refusal.Oversized))
 	first.expect("-TRYAGAIN...", "-TRYAGAIN...", "-TRYAGAIN...")
-	endAll(f.requestsOf(second, 3, pipeline...), ifItNames("huge", order.Oversized))
+	endAll(f.requestsOf(second, 3, pipeline...), ifItNames("huge", refusal.Oversized))
 	second.expect("+OK", "-ERR too much old data...", ":0")
+}
+
+func TestARefusalIsFinalInAnyWords(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	f.requestsOf(c, 1, "SET k v")[0].Done(order.Outcome{Fate: order.Refused, Reason: refusal.Refusal{Code: refusal.StoreFull, Detail: "no room is left"}})
+	c.expect("-ERR no room is left")
 }

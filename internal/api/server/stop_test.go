@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/phrase"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -43,7 +44,7 @@ func TestNearTheLimitADeleteSharesNoRequestWithASet(t *testing.T) {
 	c.send("SET new v", "DEL old")
 	f.awaitOps(2)
 	set := f.takeWaiting()
-	set.Done(order.Outcome{Fate: order.Refused, Reason: phrase.StoreFull})
+	set.Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(refusal.StoreFull)})
 	f.resume()
 	if got := c.replies(2); len(set.Ops) != 1 || !strings.Contains(got, "ERR "+phrase.StoreFull) || strings.Count(got, "ERR") != 1 {
 		t.Errorf("a request of %d, and %q", len(set.Ops), got)

@@ -194,13 +194,12 @@ func (c *conn) answerWrite(k *call) bool {
 		}
 		c.inside = k.inside
 		c.answerSaved(k, ops, outcome.Results[k.first:k.end])
-	case outcome.Fate == order.Refused && finalCode(outcome.Reason) != "" && len(ops) == len(f.request.Ops):
-		c.fail(k, finalCode(outcome.Reason)+outcome.Reason)
 	case outcome.Fate == order.Refused && ops[0].Kind != record.Ask:
-		if finalCode(outcome.Reason) != "" {
+		alone := len(ops) == len(f.request.Ops)
+		if outcome.Reason.Final() && !alone {
 			c.server.suspects.add(ops, c.now)
 		}
-		c.fail(k, "TRYAGAIN "+outcome.Reason)
+		c.fail(k, outcome.Reason.OfWrite(alone))
 	default:
 		c.doubtWrite(f.request.Ops[0].Turn, ops)
 		c.answerUncertain(k, outcome.ID)

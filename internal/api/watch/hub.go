@@ -20,6 +20,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/glob"
+	"atoll/internal/data/refusal"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
@@ -130,7 +131,7 @@ func (h *Hub) read(r *cache.Read, done func(now time.Duration, a cache.Answer)) 
 func (h *Hub) step() {
 	now := h.node.Now()
 	if h.poll != nil && now >= h.poll.deadline+backstop {
-		h.polled(now, cache.Answer{Refusal: "this node is not keeping up"})
+		h.polled(now, cache.Answer{Refusal: refusal.Of(refusal.NotKeepingUp)})
 	}
 	// A poll that waits for changes gives way to one for new watchers.
 	ready := h.poll == nil || len(h.poll.joins) == 0 && len(h.joining) > 0
@@ -212,10 +213,10 @@ func (h *Hub) polled(now time.Duration, a cache.Answer) {
 	joins, held := h.poll.joins, now >= h.poll.deadline-heartbeat && now < h.servedAt+lagLimit-heartbeat
 	p := h.poll
 	// A node on an old disk has seen little. What was deleted before its watchers came is no loss to them.
-	if a.Refusal == "" && a.Page.Gone && !h.have.Covers(h.past) {
-		h.have, a, held = h.have.Union(h.past), cache.Answer{Refusal: "this node is catching up"}, false
+	if !a.Refusal.Given() && a.Page.Gone && !h.have.Covers(h.past) {
+		h.have, a, held = h.have.Union(h.past), cache.Answer{Refusal: refusal.Of(refusal.CatchingUp)}, false
 	}
-	if h.poll, h.refused = nil, a.Refusal != ""; !h.refused {
+	if h.poll, h.refused = nil, a.Refusal.Given(); !h.refused {
 		if h.noteServed(now, p, a.Page); a.Page.At.Log != h.at.Log && h.at != (store.Position{}) {
 			h.gapAt = now
 			for _, w := range h.watchers {
@@ -240,7 +241,7 @@ func (h *Hub) polled(now time.Duration, a cache.Answer) {
 		j.watcher.grant(j.wish)
 	}
 	if h.refused && !held {
-		h.tellStale(a.Refusal)
+		h.tellStale(a.Refusal.String())
 	} else if !h.refused && len(h.goals) == 0 && now >= h.gapAt+heartbeat { // gaps come in runs
 		h.stale = slices.DeleteFunc(h.stale, (*Watcher).tellFresh)
 	}

@@ -13,6 +13,7 @@ import (
 	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
 	"atoll/internal/data/record/recordtest"
+	"atoll/internal/data/refusal"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
@@ -48,7 +49,7 @@ func (k *keeper) Read(r *cache.Read) {
 		delay += k.pageDelay
 	}
 	if k.now+delay > r.Deadline {
-		k.after(r.Deadline-k.now, func() { r.Done(cache.Answer{Refusal: "out of time", Due: k.due}) })
+		k.after(r.Deadline-k.now, func() { r.Done(cache.Answer{Refusal: refusal.Saying("out of time"), Due: k.due}) })
 		return
 	}
 	k.after(delay, func() {

@@ -58,8 +58,8 @@ func (h *Hub) stepSweeps(now time.Duration) {
 		h.read(&cache.Read{Query: q, Need: w.need, Deadline: now + pageLimit}, func(now time.Duration, a cache.Answer) {
 			switch h.inFlight--; {
 			case w.closed:
-			case a.Refusal != "":
-				w.tellStale(a.Refusal)
+			case a.Refusal.Given():
+				w.tellStale(a.Refusal.String())
 				h.enlist(w)
 				h.retryAt = now + retryPause
 			case a.Page.Gone:

@@ -5,14 +5,14 @@ import (
 	"net/http"
 	"strings"
 
+	"atoll/internal/data/refusal"
 	tokens "atoll/internal/data/session"
-	"atoll/internal/island/order"
 )
 
 // forkIfOvertaken gives a session of its own to an app whose write came too late. If the app reads that
 // answer, it had not moved on, so another is using its token, and may overtake each of its retries too.
 func (p *port) forkIfOvertaken(answer http.Header, r *http.Request, err error) {
-	if r.Header.Get(sessionHeader) == "" || !strings.Contains(err.Error(), order.TooLate) {
+	if r.Header.Get(sessionHeader) == "" || !strings.Contains(err.Error(), refusal.TooLate.String()) {
 		return
 	}
 	if token, mesh, err := tokens.Parse([]byte(answer.Get(sessionHeader))); err == nil && !p.mayHaveAwaited(token.Floor) {

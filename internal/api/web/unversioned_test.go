@@ -6,14 +6,14 @@ import (
 	"testing"
 
 	"atoll/client"
-	"atoll/internal/role/cache"
+	"atoll/internal/data/refusal"
 )
 
 // inMerge is a node that gives no version, and whose keys all have one type.
 type inMerge string
 
 func (inMerge) Inspect(context.Context, string) (client.Entry, error) {
-	return client.Entry{}, fmt.Errorf("%w: %s", client.ErrStale, cache.OnItsWay)
+	return client.Entry{}, fmt.Errorf("%w: %s", client.ErrStale, refusal.OnItsWay)
 }
 
 func (kind inMerge) DoMany(context.Context, ...[]any) []client.Reply {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/credit"
 )
 
@@ -76,7 +77,7 @@ func (q *Requester) shed(now time.Duration) {
 		if c := q.waiting.calls[i]; now-c.cameAt < 2*sweepEvery {
 			break
 		} else if c.held && (c.heavy() || q.enteredAt > c.cameAt) {
-			q.refuse(c, TooFast)
+			q.refuse(c, refusal.TooFast)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/mesh/link"
 )
 
@@ -30,7 +31,7 @@ func (f *office) withLargeLosers(count int, op record.Op) (ops []record.Op) {
 }
 
 func (f *office) await(o *Outcome) *Outcome {
-	for turns := 0; o.Results == nil && o.Reason == "" && turns < 1000; turns++ {
+	for turns := 0; o.Results == nil && !o.Reason.Given() && turns < 1000; turns++ {
 		f.turn()
 	}
 	return o
@@ -72,7 +73,7 @@ func TestARequestIsNotAnsweredPastAGapInItsOldData(t *testing.T) {
 	for _, b := range f.applied[1:] {
 		behind.host.Replica.Add(behind.now, b, true)
 	}
-	if behind.settle(); len(behind.applied) != len(f.applied)-1 || o.Results != nil || o.Reason != "" {
+	if behind.settle(); len(behind.applied) != len(f.applied)-1 || o.Results != nil || o.Reason.Given() {
 		t.Errorf("after %d batches it got %+v", len(behind.applied), o)
 	}
 }
@@ -94,7 +95,7 @@ func TestARequestThatCanNeverFitIsRefusedForGood(t *testing.T) {
 		replaces = append(replaces, record.ReplaceOp(op.Key, nil))
 	}
 	for _, ops := range [][]record.Op{dels, replaces} {
-		if o := f.await(f.submit(f.requester, ops...)); o.Reason != Oversized {
+		if o := f.await(f.submit(f.requester, ops...)); o.Reason.Code != refusal.Oversized {
 			t.Errorf("got %+v", o)
 		}
 	}

@@ -6,12 +6,13 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 )
 
 // These are for a node whose writes turn to another keeper.
 
 // RefuseUnsent refuses the requests that have yet to leave this node.
-func (q *Requester) RefuseUnsent(reason string) {
+func (q *Requester) RefuseUnsent(reason refusal.Code) {
 	for q.waiting.oldest() != nil {
 		q.refuse(q.waiting.oldest(), reason)
 	}

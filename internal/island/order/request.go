@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/mesh/link"
 )
 
@@ -71,37 +71,11 @@ const (
 	Uncertain
 )
 
-// Reasons for a refusal that come from the host.
-const (
-	TooLarge = "these keys hold too much data that is still being merged"
-	// Oversized is final for a request of one command.
-	Oversized = phrase.TooMuchOldData + ": the limit for one command is 16 MiB, 2 MiB of values that it edits or displaces, 10,000 members (1 MiB) that it removes or copies, 100,000 that it looks at, and 512 KiB in its reply (64 KiB under an ID)"
-	NoKeeper  = phrase.NoKeeper + " is in reach, and this key was not written since"
-	TooLate   = "the write reached the host too late, and might have replaced a later one"
-	OnItsWay  = "the key is " + phrase.OnItsWay + " from the other side of a merge"
-	Ungranted = "the holder of a share of this stock has yet to agree"
-	Busy      = "the host has too many long scripts or queries to run"
-	// Overran is final.
-	Overran = "the script took too much time or memory, and none of it took effect: the limit is 500,000 steps, and 16 bytes count as one; or it needs a library that only Redis has, such as cmsgpack"
-	// OnStock is final for a request of one command.
-	OnStock  = "a write to several keys has met one of the wrong type: only ATOLL.STOCK, ATOLL.TAKE and ATOLL.PUT change a stock, and they change no other key"
-	Unmerged = "the host lacks records that this write may depend on, until a merge has ended"
-)
-
-// Reasons for a refusal that come from a node on the way.
-const (
-	Alone   = "this node is alone"
-	NoHost  = "no confirmed host"
-	TooFast = "the island cannot save writes this fast"
-	// AfterDoubt is for what Floors cannot lift.
-	AfterDoubt = "an earlier write to this key has just ended uncertain"
-)
-
 // An Outcome is the answer to a Request.
 type Outcome struct {
 	Fate    Fate
 	Results []record.Result // if Saved, one for each operation
-	Reason  string          // if Refused
+	Reason  refusal.Refusal // if Refused
 	ID      string          // if Uncertain
 
 	// If Saved, the epoch that ordered it. After a host change its two nodes need not hold it.

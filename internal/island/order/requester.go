@@ -9,6 +9,7 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/credit"
 	"atoll/internal/storage/replica"
 )
@@ -71,7 +72,7 @@ type series struct {
 	epoch       epoch.Epoch
 	own         frontier.Frontier // what that epoch writes
 	saved       Outcome           // the answer, but for its results
-	noResults   string            // what such an answer means
+	noResults   refusal.Code      // what such an answer means
 	first       uint64            // the number of calls[0]
 	calls       []*call           // from the oldest unanswered one
 	taken       uint64            // the last that has been answered, so the host has all up to there
@@ -153,7 +154,7 @@ func (q *Requester) Submit(now time.Duration, r *Request) {
 	q.openBytes += c.size
 	q.allowances.add(r.Writer, c.size)
 	if q.open > maxOpenRequests || q.openBytes > maxOpenBytes {
-		q.refuse(c, "this node has too many writes waiting")
+		q.refuse(c, refusal.TooManyWrites)
 		return
 	}
 	q.Floors.MarkRetry(now, c.session(), c.Ops)
@@ -184,8 +185,8 @@ func (q *Requester) answerFrom(now time.Duration, c *call, o Outcome, batch fron
 	}
 }
 
-func (q *Requester) refuse(c *call, reason string) {
-	q.answer(c, Outcome{Fate: Refused, Reason: reason})
+func (q *Requester) refuse(c *call, reason refusal.Code) {
+	q.answer(c, Outcome{Fate: Refused, Reason: refusal.Of(reason)})
 }
 
 // Follow moves to a new epoch, and takes back what the last one never ordered.
@@ -201,10 +202,10 @@ func (q *Requester) Follow(o *epoch.Opening) {
 		s.builtOn = s.builtOn.Intersect(o.TakenOver(s.epoch))
 	}
 	q.begun = false
-	q.current = &series{ticket: q.Rand.Uint64() &^ record.LateTicket, epoch: o.Epoch, own: o.Own(), first: 1, noResults: TooLarge,
+	q.current = &series{ticket: q.Rand.Uint64() &^ record.LateTicket, epoch: o.Epoch, own: o.Own(), first: 1, noResults: refusal.Merging,
 		saved: Outcome{Fate: Saved, Epoch: o.Epoch.String(), Host: o.Epoch.Host, Standby: o.Standby}}
 	if o.Partial != nil {
-		q.current.noResults = NoKeeper
+		q.current.noResults = refusal.NoKeeper
 	}
 	q.sender = sender{round: 1}
 }
@@ -288,9 +289,9 @@ func (q *Requester) sweep(now time.Duration, hopeless bool) {
 		switch {
 		case !c.held:
 		case hopeless:
-			q.refuse(c, Alone)
+			q.refuse(c, refusal.Alone)
 		case now >= c.Deadline-min(margin, (c.Deadline-c.cameAt)/4):
-			q.refuse(c, NoHost)
+			q.refuse(c, refusal.NoHost)
 		default:
 			q.dueAt = min(q.dueAt, c.Deadline)
 		}

@@ -6,6 +6,7 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 )
 
@@ -183,7 +184,7 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 		}
 		q.waiting.take(c)
 		if q.GoesBack != nil && q.GoesBack(c.Ops, hostHolds, route.Coming.All) {
-			q.refuse(c, Unmerged)
+			q.refuse(c, refusal.Unmerged)
 		} else {
 			q.enter(now, c, merging, hostHolds)
 		}
@@ -204,22 +205,22 @@ func (q *Requester) flightIsFull(now time.Duration) bool {
 // enter puts c in the current series, unless it is refused.
 func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds frontier.Frontier) {
 	if c.hurries() { // the refusal also makes a retry of the next write to its key
-		q.refuse(c, NoHost)
+		q.refuse(c, refusal.NoHost)
 		return
 	}
 	if q.tooLate(now, c) {
-		q.refuse(c, TooFast)
+		q.refuse(c, refusal.TooFast)
 		return
 	}
 	if !q.Floors.Lift(c.cameAt, c.session(), c.Ops) {
-		q.refuse(c, AfterDoubt)
+		q.refuse(c, refusal.AfterDoubt)
 		return
 	}
 	if c.coming = q.coming; c.coming != nil && c.Brings.Covers(c.coming.All) {
 		c.coming = nil
 	}
 	if c.encoded = q.encode(c, merging, hostHolds); len(c.encoded) > maxEncodedBytes {
-		q.refuse(c, TooLarge)
+		q.refuse(c, refusal.Merging)
 		return
 	}
 	s := q.current

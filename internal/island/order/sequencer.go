@@ -206,7 +206,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	return true
 }
 
-// refuse answers a request that has not run. See refusal for what the results mean.
+// refuse answers a request that has not run. See whyRefused for what the results mean.
 func (s *sequencer) refuse(steps []step, ticket, seq uint64, results ...record.Result) {
 	s.endWants(steps)
 	s.builder.Add(steps[0].op.Key, record.State{}, nil)

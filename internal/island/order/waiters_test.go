@@ -10,6 +10,7 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/storage/store"
 )
 
@@ -97,7 +98,7 @@ func TestAnAnswerThatNeverComesRefusesOnlyItsRequest(t *testing.T) {
 	for range 4 {
 		m.settle()
 	}
-	if slow.Reason != OnItsWay || next.Fate != Saved {
+	if slow.Reason.Code != refusal.OnItsWay || next.Fate != Saved {
 		t.Errorf("the writes ended as %+v and %+v", slow, next)
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 )
@@ -20,8 +20,6 @@ const (
 	// A question that the host can soon answer is put again, for up to askFor.
 	askEvery = 50 * time.Millisecond
 	askFor   = time.Second
-
-	heldUp = "the write may have waited too long on its way to this node"
 )
 
 // Config is fixed for the life of a Clerk.
@@ -98,7 +96,7 @@ func (c *Clerk) Submit(now time.Duration, r *order.Request, following epoch.Tag)
 	case r.Ops[0].Kind == record.Ask:
 		c.ask(r, min(now+askFor, r.Deadline-askFor/2))
 	case c.timer.mayBeStale(r.Ops[0].Turn):
-		refuse(r, heldUp)
+		refuse(r, refusal.HeldUp)
 	case c.offset.Load() == 0:
 		c.untimed = append(c.untimed, arrival{r, now, following})
 	default:
@@ -111,27 +109,27 @@ func (c *Clerk) send(a arrival) {
 	open := c.timer.give(&r.Ops[0].Turn, r.Deadline-a.at, c.MeshTime(a.at))
 	switch r.Ops[0].Turn.Epoch = uint64(a.following); {
 	case !open:
-		refuse(r, heldUp)
+		refuse(r, refusal.HeldUp)
 	case !slices.ContainsFunc(r.Ops, isGuard):
 		c.Write(c.now, r)
 	case len(c.queue) >= maxDoubts:
-		refuse(r, "this node has "+phrase.TooManyIDs+" in doubt")
+		refuse(r, refusal.TooManyIDs)
 	default:
 		c.Write(c.now, c.watch(r))
 	}
 }
 
-func refuse(r *order.Request, reason string) {
-	r.Done(order.Outcome{Fate: order.Refused, Reason: reason})
+func refuse(r *order.Request, reason refusal.Code) {
+	r.Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(reason)})
 }
 
 // release ends the wait of a request for the mesh clock, if it is over.
 func (c *Clerk) release(a arrival) bool {
 	switch {
 	case c.Hopeless():
-		refuse(a.Request, order.Alone)
+		refuse(a.Request, refusal.Alone)
 	case c.now >= a.Deadline:
-		refuse(a.Request, order.NoHost)
+		refuse(a.Request, refusal.NoHost)
 	case c.offset.Load() != 0:
 		c.send(a)
 	default:

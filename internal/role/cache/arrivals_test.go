@@ -32,7 +32,7 @@ func TestANewConnectionWithNoProofWaitsOutTheLease(t *testing.T) {
 	for end := s.now + fresh.MaxAge; !done && s.now <= end; {
 		s.run(stepTime)
 	}
-	if a := s.cache.begin(get("k"))(); !done || a.Refusal == "" {
+	if a := s.cache.begin(get("k"))(); !done || !a.Refusal.Given() {
 		t.Errorf("the wait has ended: %v, and the read gets %+v", done, a)
 	}
 }

@@ -3,6 +3,8 @@ package cache
 import (
 	"errors"
 	"testing"
+
+	"atoll/internal/data/refusal"
 )
 
 func mget(keys ...string) Read {
@@ -19,10 +21,10 @@ func TestAnAtomicReadMixesNoMemoryWithALaggingKeepersAnswer(t *testing.T) {
 	record, pointer := s.set("record", "1", s.first), s.set("pointer", "1", s.first)
 	s.cache.want("pointer", "1")
 	s.cache.from.Node = "second"
-	if a := s.cache.begin(mget("other", "record"))(); a.Refusal != "" {
+	if a := s.cache.begin(mget("other", "record"))(); a.Refusal.Given() {
 		t.Errorf("keys that need no mending were refused: %s", a.Refusal)
 	}
-	if a := s.cache.begin(mget("pointer", "record"))(); a.Refusal != BelowFloor {
+	if a := s.cache.begin(mget("pointer", "record"))(); a.Refusal.Code != refusal.BelowFloor {
 		t.Errorf("a keeper that lacks both gave %+v", a)
 	}
 	answer := s.cache.begin(mget("pointer", "record"))

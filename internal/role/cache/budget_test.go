@@ -10,6 +10,7 @@ import (
 	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
 	"atoll/internal/data/record/recordtest"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
 )
@@ -38,7 +39,7 @@ func TestAKeeperReadsNoHistoryOnItsLoop(t *testing.T) {
 		if s.first.step(); file.Reads.Load() > before {
 			t.Errorf("a step read %d blocks", file.Reads.Load()-before)
 		}
-		if a := answer(); a.Refusal != "" {
+		if a := answer(); a.Refusal.Given() {
 			t.Error(a.Refusal)
 		}
 	}
@@ -47,15 +48,15 @@ func TestAKeeperReadsNoHistoryOnItsLoop(t *testing.T) {
 func TestACacheReadsAHistoryOfAnySize(t *testing.T) {
 	s := newSite(t, DefaultMemory)
 	s.withHistory(400, 7000, "long")
-	if a := s.cache.begin(history("long", store.Part{Count: true}))(); a.Refusal != "" || a.Infos[0].Count != 400 {
+	if a := s.cache.begin(history("long", store.Part{Count: true}))(); a.Refusal.Given() || a.Infos[0].Count != 400 {
 		t.Errorf("the count is %+.20v", a)
 	}
-	if a := s.cache.begin(history("long", store.Part{}))(); a.Refusal != "" || a.Infos[0].Err != store.ErrTooLong {
+	if a := s.cache.begin(history("long", store.Part{}))(); a.Refusal.Given() || a.Infos[0].Err != store.ErrTooLong {
 		t.Errorf("the whole list is %+.20v", a)
 	}
 	shared := history("long", store.Part{})
 	shared.Keys = append(shared.Keys, shared.Keys[0])
-	if a := s.cache.begin(shared)(); a.Refusal == "" {
+	if a := s.cache.begin(shared)(); !a.Refusal.Given() {
 		t.Error("reads that share a list which is too long are not sent back to go alone")
 	}
 	total := 0
@@ -75,7 +76,7 @@ func TestALongReadOfABusyKeyIsNotUndoneByLaterReads(t *testing.T) {
 	s.run(2 * stepTime)
 	s.set("long", "new", s.first)
 	s.cache.want("long", "new")
-	if a := count(); a.Refusal != "" || a.Infos[0].Err != nil || a.Infos[0].Count != 4000 {
+	if a := count(); a.Refusal.Given() || a.Infos[0].Err != nil || a.Infos[0].Count != 4000 {
 		t.Errorf("got %+.20v", a)
 	}
 	s.cache.want("long", "new")
@@ -92,7 +93,11 @@ func TestAStepServesOnlyItsShareOfScans(t *testing.T) {
 	s.first.begin(scan)()
 	scans, gets := 0, 0
 	for range 100 {
-		s.first.Read(s.now, &Read{Query: scan.Query, Deadline: s.now + patience, Done: func(a Answer) { scans += 1 - min(len(a.Refusal), 1) }})
+		s.first.Read(s.now, &Read{Query: scan.Query, Deadline: s.now + patience, Done: func(a Answer) {
+			if !a.Refusal.Given() {
+				scans++
+			}
+		}})
 	}
 	s.first.Read(s.now, &Read{Keys: get("k").Keys, Deadline: s.now + patience, Done: func(Answer) { gets++ }})
 	if next := s.first.Step(s.now, s.first.from, false); scans == 0 || scans > 8 || gets != 1 || next > s.now {
@@ -115,7 +120,7 @@ func (s *site) largeKeys(keepers ...*node) (keys []string) {
 func TestACacheCountsKeysWhoseValuesItCouldNotFetch(t *testing.T) {
 	s := newSite(t, DefaultMemory)
 	r := mget(append(s.largeKeys(s.first), "none")...)
-	if a := s.cache.begin(r)(); a.Refusal != TooLarge {
+	if a := s.cache.begin(r)(); a.Refusal.Code != refusal.AnswerTooLarge {
 		t.Errorf("the values gave %q", a.Refusal)
 	}
 	r.Presence = true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 )
@@ -14,7 +15,7 @@ import (
 
 // claimAnswers leaves the node's own requester with nothing to wait for from the feed.
 func (f *Front) claimAnswers(now time.Duration) {
-	f.Requester.RefuseUnsent(LinkFull)
+	f.Requester.RefuseUnsent(refusal.LinkFull)
 	for claim, r := range f.Requester.Sent {
 		j := f.newJob()
 		j.claim, j.claimed, j.deadline = claim, slices.Clone(r.Ops), r.Deadline

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
@@ -102,7 +103,7 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 		return
 	}
 	if j.ops == nil && d.front.Links.Queued(c.peer, link.Write) > maxReplyBytes {
-		*res = refusal(LinkFull)
+		*res = refusedAs(refusal.LinkFull)
 	}
 	if j.under != nil && j.under != c.under { // a message has one
 		d.send(c)

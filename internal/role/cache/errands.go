@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/storage/replica"
 	"atoll/internal/storage/store"
 )
@@ -17,7 +18,6 @@ const (
 	// A read of several keys' histories is refused if one takes more turns than this, since
 	// all of them might never end in time. Its keys can then be asked for one by one.
 	sharedTurns = 8
-	longHistory = "one of these keys has a long history"
 
 	inspectWork = 8 // to begin an inspection
 )
@@ -82,7 +82,7 @@ func (f *Front) searchOffLoop(j *job, search *store.Search, held frontier.Fronti
 		if !search.Turn() {
 			return result{}, false
 		} else if search.Err != nil {
-			return refusal(search.Err.Error()), true
+			return refusedFor(refusal.Saying(search.Err.Error())), true
 		}
 		return result{page: &Page{search.Page, held}}, true
 	})
@@ -103,7 +103,7 @@ func (f *Front) inspectLocally(now time.Duration, j *job, held frontier.Frontier
 		}
 		if coming := false; part.Guards {
 			if i.Partial, coming = f.Lease.Gate().LacksRows(f.Replica.Store(), key, f.Replica.Seen()); coming {
-				f.end(now, j, refusal(OnItsWay))
+				f.end(now, j, refusedAs(refusal.OnItsWay))
 				return
 			}
 		}
@@ -138,13 +138,13 @@ func (r *inspections) turn() (_ result, done bool) {
 		}
 		i := r.all[len(r.res.histories)]
 		if r.turns++; !i.Turn() {
-			return refusal(longHistory), len(r.all) > 1 && r.turns >= sharedTurns
+			return refusedAs(refusal.LongHistory), len(r.all) > 1 && r.turns >= sharedTurns
 		}
 		if !slices.Contains(historyErrors, i.Err) {
-			return refusal(i.Err.Error()), true
+			return refusedFor(refusal.Saying(i.Err.Error())), true
 		}
 		if r.size += i.Size(); len(r.all) > 1 && (r.size > MaxAnswerBytes || i.Err == store.ErrTooLong) { // alone, a read may need only the count
-			return refusal(TooLarge), true
+			return refusedAs(refusal.AnswerTooLarge), true
 		}
 		r.res.readings.add(r.maker.Of(i.State))
 		r.res.histories = append(r.res.histories, i.Info)

@@ -4,13 +4,12 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
 // A copy shows a value until the host has logged its end, so no clock can make a key go back. A read that finds
 // one past its deadline asks the host to end it, and waits. So it is right however far behind the host's sweep is.
-
-const unended = "a key is past its deadline, and no host has said whether it was renewed"
 
 // dueBy is the time by which a read judges deadlines. Once the host has looked, the way from there no longer counts.
 // A key that is kept alive for less than that could otherwise never be read.
@@ -36,7 +35,7 @@ func (f *Front) endFirst(now time.Duration, j *job, keys [][]byte) bool {
 	}
 	f.Requester.Submit(now, &order.Request{Ops: record.EndOps(keys), Deadline: j.deadline, Done: func(o order.Outcome) {
 		if o.Fate != order.Saved && f.now >= j.deadline-replyMargin {
-			f.end(f.now, j, refusal(unended))
+			f.end(f.now, j, refusedAs(refusal.Unended))
 		} else {
 			j.hostAsked = j.hostAsked || o.Fate == order.Saved
 			f.parked = append(f.parked, j)

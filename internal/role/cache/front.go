@@ -9,6 +9,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
@@ -230,7 +231,7 @@ func (f *Front) peek(now time.Duration, r *Read, noneToAsk bool) bool {
 // Write takes an app's write, or one of the node's own. One that its receiver could not decode would close every link that it tried.
 func (f *Front) Write(now time.Duration, r *order.Request) {
 	if record.CheckRequest(r.Ops) != nil {
-		r.Done(order.Outcome{Fate: order.Refused, Reason: order.Oversized})
+		r.Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(refusal.Oversized)})
 		return
 	}
 	if held := f.Replica.Held(); f.Direct() && len(f.waiting) == 0 && !f.holdWrites && held.Covers(r.Need) {
@@ -254,7 +255,7 @@ func (f *Front) writeBar(token frontier.Frontier) bar {
 
 func (f *Front) submit(now time.Duration, j *job) {
 	if j.arrived = now; len(f.waiting)+len(f.parked)+len(f.listening)+len(f.away) >= maxJobs || j.hops > maxHops {
-		f.end(now, j, refusal("this node has too many commands waiting, or no way to a keeper"))
+		f.end(now, j, refusedAs(refusal.TooManyCommands))
 		return
 	}
 	if j.shown = *f.seen.Load(); j.part.Take { // nothing can mend a snapshot's keys
@@ -357,21 +358,21 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 	blocked := j.ops != nil && !circled && (f.holdWrites || f.lanes.hold(j, f.source.Node))
 	switch {
 	case f.hopeless:
-		f.end(now, j, refusal(order.Alone))
+		f.end(now, j, refusedAs(refusal.Alone))
 	case circled, now >= j.deadline && j.ops != nil:
-		f.end(now, j, refusal(order.NoHost))
+		f.end(now, j, refusedAs(refusal.NoHost))
 	case now >= j.deadline && (j.errand != nil || j.putOff):
-		f.end(now, j, refusal(Busy))
+		f.end(now, j, refusedAs(refusal.ReaderBusy))
 	case now >= j.deadline:
-		f.end(now, j, refusal("no proof of freshness"))
+		f.end(now, j, refusedAs(refusal.NoProof))
 	case j.query != nil && j.query.Listing == store.Changes && f.Trails(now): // to hold it would keep watchers from knowing
-		f.end(now, j, refusal("this node is 2 s behind its host"))
+		f.end(now, j, refusedAs(refusal.Behind))
 	case f.source.Node == "" || blocked || j.ops == nil && (f.pullIsOpen(now, j) || !f.mayAsk(now)):
 		return false
 	case f.mayGoBack(now, j):
 		return f.awaitLenders(now, j)
 	case f.lacksRows(j):
-		f.end(now, j, refusal(BelowFloor))
+		f.end(now, j, refusedAs(refusal.BelowFloor))
 	case f.source.Node == f.ID:
 		return f.serveLocally(now, j)
 	case f.source.Thin:
@@ -436,10 +437,10 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 		f.Requester.Floors.Note(j.arrived, now, j.from, j.ops, res.Outcome)
 	}
 	if res.Fate == order.Saved && (f.debt.bars(j, &res) || f.goesBack(now, j, &res)) {
-		res = refusal(BelowFloor)
+		res = refusedAs(refusal.BelowFloor)
 	}
 	if res.Fate == order.Saved && j.ops == nil && f.gifts.overdue(now) && (j.query != nil || f.outdoes(j, &res)) {
-		res = refusal(OnItsWay)
+		res = refusedAs(refusal.OnItsWay)
 	}
 	if res.Fate == order.Saved {
 		f.noteMeshFloor(now, j, &res)
@@ -531,7 +532,7 @@ func (f *Front) outdoes(j *job, res *result) bool {
 // awaitShown has a read wait for a source that holds all that this node has shown.
 func (f *Front) awaitShown(now time.Duration, j *job, partial bool) {
 	if partial {
-		f.end(now, j, refusal(BelowFloor))
+		f.end(now, j, refusedAs(refusal.BelowFloor))
 		return
 	}
 	j.floor, j.floorTime = j.floor.Union(*f.seen.Load()), math.MaxInt64/2 // no SET is known to be later

@@ -12,6 +12,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
@@ -185,7 +186,7 @@ func get(key string) Read { return Read{Keys: [][]byte{[]byte(key)}} }
 const refused = "(refused)"
 
 func valueOf(a Answer) string {
-	if a.Refusal != "" {
+	if a.Refusal.Given() {
 		return refused
 	}
 	return string(a.Infos[0].Value)
@@ -281,7 +282,7 @@ func TestAReadWaitsBrieflyForItsSessionsToken(t *testing.T) {
 	s := newSite(t, DefaultMemory)
 	b := s.set("k", "new", s.second)
 	r := Read{Keys: get("k").Keys, Need: s.saved}
-	if a := s.cache.begin(r)(); a.Refusal != TokenAhead || s.cache.Vouch(s.now, s.saved) {
+	if a := s.cache.begin(r)(); a.Refusal.Code != refusal.TokenAhead || s.cache.Vouch(s.now, s.saved) {
 		t.Errorf("ahead of the keeper, it gives %+v", a)
 	}
 	answer := s.cache.begin(r)

@@ -5,14 +5,7 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/phrase"
-	"atoll/internal/island/order"
-)
-
-// Refusals by a copy that is fresh in its other keys.
-const (
-	OnItsWay  = order.OnItsWay
-	OutOfStep = "this node has a write to one of these keys, and " + phrase.OutOfStep + " to another: read them one at a time"
+	"atoll/internal/data/refusal"
 )
 
 // readThroughGate answers a read from a fresh copy, or reports that it must wait.
@@ -42,11 +35,11 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 	overdue := f.overdueKeys(now, j)
 	switch torn := tear != nil && tear.Torn(f.Replica.Seen()); {
 	case !j.spared.Covers(gate.Late()), j.queries != nil && own.Shown().Bars(j.keys, j.queries):
-		f.end(now, j, refusal(OnItsWay))
+		f.end(now, j, refusedAs(refusal.OnItsWay))
 	case torn && tear.Mending() && now-j.arrived < floorWait:
 		return false
 	case torn:
-		f.end(now, j, refusal(OutOfStep))
+		f.end(now, j, refusedAs(refusal.OutOfStep))
 	case len(found) < len(j.queries):
 		return false
 	case len(overdue) > 0:

@@ -8,6 +8,7 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -129,7 +130,7 @@ func (f *Front) give(now time.Duration, key string) {
 	g.open++
 	f.Write(now, &order.Request{Ops: []record.Op{order.Gift([]byte(key))}, Writer: record.WriterOf(f.ID), Deadline: now + giftWait, Done: func(o order.Outcome) {
 		g.open, g.lookAt, g.took = g.open-1, f.now+giftPause, f.now-now
-		if g.stuck = g.stuck || o.Reason == order.TooLarge; o.Fate != order.Saved && o.Reason != noKeeper && o.Reason != order.TooLarge {
+		if g.stuck = g.stuck || o.Reason.Code == refusal.Merging; o.Fate != order.Saved && o.Reason.Code != refusal.NoKeeper && o.Reason.Code != refusal.Merging {
 			g.keys, g.lookAt, g.sent = append(g.keys, key), f.now+giftWait, 0
 		}
 	}})

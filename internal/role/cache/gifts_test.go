@@ -29,7 +29,7 @@ func TestANodeWhoseCopyHasAllThatItShowedOwesNoGifts(t *testing.T) {
 	s.run(stepTime)
 	s.second.gifts.dueAt = s.now
 	s.second.from.Node = "second"
-	if a := s.second.begin(Read{Query: &store.Query{Listing: store.Keys, Match: glob.NewSet("*"), Limit: 10}})(); a.Refusal != "" {
+	if a := s.second.begin(Read{Query: &store.Query{Listing: store.Keys, Match: glob.NewSet("*"), Limit: 10}})(); a.Refusal.Given() {
 		t.Error("a scan was refused:", a.Refusal)
 	}
 }

@@ -137,7 +137,7 @@ func (f *Front) end(now time.Duration, j *job, res result) {
 		if j.read.Peek {
 			a.Age = now - f.freshAt(j)
 		}
-		if j.query != nil && a.Refusal != "" {
+		if j.query != nil && a.Refusal.Given() {
 			a.Due = f.Barrier.Required()
 		}
 		j.read.Done(a)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
 )
@@ -154,6 +155,6 @@ func (f *Front) awaitLenders(now time.Duration, j *job) bool {
 		}
 		return false
 	}
-	f.end(now, j, refusal(BelowFloor))
+	f.end(now, j, refusedAs(refusal.BelowFloor))
 	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/storage/store"
 )
 
@@ -16,9 +17,6 @@ const (
 	// listenEvery spaces the looks for changes on a busy node.
 	listenEvery = time.Millisecond
 )
-
-// StillSorting refuses a scan that ran out of time while its keeper sorted the keys.
-const StillSorting = "the keys are still being sorted for the first scan"
 
 // A Page is a page of a listing, from a copy that held at least Held.
 type Page struct {
@@ -48,7 +46,7 @@ func (f *Front) listLocally(now time.Duration, j *job, held frontier.Frontier) b
 		if f.sorting = true; now < j.deadline-replyMargin {
 			return false
 		}
-		f.end(now, j, refusal(StillSorting))
+		f.end(now, j, refusedAs(refusal.StillSorting))
 		return true
 	}
 	q, changeCount := *j.query, own.ChangeCount()

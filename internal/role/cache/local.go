@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
 )
@@ -17,21 +17,6 @@ const (
 
 	// floorWait is about as long as a merge of a few keys takes.
 	floorWait = time.Second
-
-	noKeeper = order.NoKeeper
-)
-
-// Refusals of a read for what it would cost.
-const (
-	// TooLarge is final for a read of one command.
-	TooLarge = "the values would take over 2 MiB"
-	Busy     = "the node has too much to read"
-)
-
-// Refusals that keep a key from going backwards.
-const (
-	TokenAhead = "the session has seen more than this node"
-	BelowFloor = phrase.NoKeeper + " in reach has all that this node must show"
 )
 
 // outdates reports whether j only sets keys, and so late that its values win over all in the floor.
@@ -73,10 +58,10 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		if now-j.arrived < tokenWait {
 			return false
 		}
-		f.end(now, j, refusal(TokenAhead))
+		f.end(now, j, refusedAs(refusal.TokenAhead))
 	// Whatever an island wrote from nothing is newer than a floor from before it began. So is a late SET.
 	case partial && b.floorTime >= lineage.Since && !held.Covers(b.floor) && !j.outdates(b, f.MeshTime(now)):
-		f.end(now, j, refusal(noKeeper))
+		f.end(now, j, refusedAs(refusal.NoKeeper))
 	case !partial && !held.Covers(b.floor) && (f.floorBlocks || !j.outdates(b, f.MeshTime(now))):
 		if now-j.arrived < floorWait {
 			if j.ops != nil { // the next of its lanes may have a lower floor
@@ -85,13 +70,13 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 			}
 			return false
 		}
-		f.end(now, j, refusal(BelowFloor))
+		f.end(now, j, refusedAs(refusal.BelowFloor))
 	case j.ops != nil:
 		f.writeLocally(now, j, j.follows.Union(b.floor), partial)
 	case !f.Lease.Fresh(now) || j.atomic && !intact || j.claim.Seq > 0 && !f.findAnswer(j):
 		return false
 	case (j.query != nil || j.queries != nil) && partial:
-		f.end(now, j, refusal(noKeeper))
+		f.end(now, j, refusedAs(refusal.NoKeeper))
 	case j.errand != nil && j.errand.stands(f, b):
 		f.endErrand(now, j)
 	case !f.budget.allows(j):
@@ -105,7 +90,7 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 func (f *Front) readLocally(j *job, held frontier.Frontier, partial bool) result {
 	res := f.statesOf(j)
 	if partial && res.readings.any(func(_ int, s record.State) bool { return !s.Touches(f.Barrier.Following().Partial.Written) }) {
-		return refusal(noKeeper)
+		return refusedAs(refusal.NoKeeper)
 	}
 	if j.conflicts { // a write replaces a key's value, but not its history
 		res.histories = slices.Repeat([]store.Info{{Err: ErrHistoryUnknown}}, res.readings.count)
@@ -114,9 +99,9 @@ func (f *Front) readLocally(j *job, held frontier.Frontier, partial bool) result
 	case !res.bare:
 		return res
 	case partial: // no floor can stand for what an island with no keeper has shown
-		return refusal(noKeeper)
+		return refusedAs(refusal.NoKeeper)
 	case !j.atomic: // its keys can be asked for one by one
-		return refusal(TooLarge)
+		return refusedAs(refusal.AnswerTooLarge)
 	}
 	size := 0
 	f.Replica.Store().GetInfos(j.keys, func(v store.Info) {
@@ -127,7 +112,7 @@ func (f *Front) readLocally(j *job, held frontier.Frontier, partial bool) result
 		res.values = append(res.values, v)
 	})
 	if !j.presence && size > MaxAnswerBytes {
-		return refusal(TooLarge)
+		return refusedAs(refusal.AnswerTooLarge)
 	}
 	res.dated, res.held = true, held
 	return res

@@ -9,6 +9,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
@@ -164,7 +165,7 @@ func appendResult(b []byte, id uint64, res *result) []byte {
 	}
 	b = append(b, byte(res.Fate))
 	if res.Fate != order.Saved {
-		return wire.AppendBytes(wire.AppendBytes(b, res.Reason), res.ID)
+		return wire.AppendBytes(res.Reason.Append(b), res.ID)
 	}
 	if b = wire.AppendList(b, res.Results, record.Result.Append); res.Results != nil {
 		b = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, res.Epoch), res.Host), res.Standby)
@@ -208,7 +209,7 @@ func readResult(r *wire.Reader, last *order.Outcome) (id uint64, res result) {
 		r.Fail()
 	}
 	if res.Fate != order.Saved {
-		res.Reason, res.ID = r.Text(), r.Text()
+		res.Reason, res.ID = refusal.Read(r), r.Text()
 		return id, res
 	}
 	if res.Results = wire.ReadList(r, record.ReadResult); res.Results != nil {
@@ -254,7 +255,7 @@ func readHistory(r *wire.Reader) store.Info {
 // tooLargeToTell stands in for a result that no message can hold.
 func tooLargeToTell(id uint64, j *job) result {
 	if j.ops == nil {
-		return refusal(TooLarge)
+		return refusedAs(refusal.AnswerTooLarge)
 	}
 	return result{Outcome: order.Outcome{Fate: order.Uncertain, ID: fmt.Sprint("large-", id)}}
 }

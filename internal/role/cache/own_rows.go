@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 )
@@ -33,7 +34,7 @@ func (f *Front) readAtHost(now time.Duration, read *job) {
 	j.bar, j.hops, j.arrived, j.deadline = read.bar, read.hops, now, read.deadline
 	j.from = order.Session{Writer: record.WriterOf(f.ID), Number: ^uint32(f.sent.count)} // so that it waits for no other
 	j.write = &order.Request{Done: func(o order.Outcome) {
-		res := refusal(OnItsWay)
+		res := refusedAs(refusal.OnItsWay)
 		if o.Fate == order.Saved {
 			res, read.spared, read.under = f.resultOf(read, o.Results[len(ops)]), f.Listed(), f.keeper.under
 		}
@@ -51,7 +52,7 @@ func (f *Front) resultOf(read *job, selected record.Result) (res result) {
 	for _, key := range read.keys {
 		reading, _ := f.served.find(key)
 		if reading == nil || found == nil {
-			return refusal(OnItsWay)
+			return refusedAs(refusal.OnItsWay)
 		}
 		res.readings.add(reading)
 	}

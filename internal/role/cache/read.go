@@ -16,6 +16,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/phrase"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
 )
@@ -55,7 +56,7 @@ type Answer struct {
 	Infos   []store.Info
 	Page    *Page         // for a Query
 	Age     time.Duration // for Peek: how long ago the oldest of them was known to be fresh, or -1 if it never was
-	Refusal string
+	Refusal refusal.Refusal
 	Due     frontier.Frontier // for a refused Query: the records that any read here would have to reflect
 }
 

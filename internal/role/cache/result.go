@@ -4,6 +4,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
@@ -53,7 +54,9 @@ func (r *result) complete(infos []store.Info) []store.Info {
 	return infos
 }
 
-func refusal(reason string) result {
+func refusedAs(code refusal.Code) result { return refusedFor(refusal.Of(code)) }
+
+func refusedFor(reason refusal.Refusal) result {
 	return result{Outcome: order.Outcome{Fate: order.Refused, Reason: reason}}
 }
 

@@ -24,7 +24,7 @@ func (n *node) tellSaved(key string, seq uint64) {
 func (n *node) valuesIn(r Read) map[string]string {
 	values := map[string]string{}
 	r.Deadline, r.Done = n.site.now+patience, func(a Answer) {
-		if a.Refusal != "" {
+		if a.Refusal.Given() {
 			n.site.t.Error(a.Refusal)
 		}
 		for i, info := range a.Infos {

@@ -7,6 +7,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/fresh"
 	"atoll/internal/storage/store"
 )
@@ -53,7 +54,7 @@ func (f *Front) mayLackRows(j *job, res *result) bool {
 // withFound adds the answers of its queries to the result of a read, from a copy that holds some records.
 func (f *Front) withFound(j *job, held frontier.Frontier, found []*collection.Found) result {
 	if slices.ContainsFunc(found, func(f *collection.Found) bool { return f != nil && f.Status == collection.TooLarge }) {
-		return refusal(TooLarge)
+		return refusedAs(refusal.AnswerTooLarge)
 	}
 	res := f.readLocally(j, held, false)
 	res.found, res.held = found, held

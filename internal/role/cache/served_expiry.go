@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
 )
@@ -47,7 +48,7 @@ func (f *Front) endServed(now time.Duration, read *job, keys [][]byte) {
 		if o.Fate == order.Saved {
 			f.parked = append(f.parked, read)
 		} else {
-			f.end(f.now, read, refusal(unended))
+			f.end(f.now, read, refusedAs(refusal.Unended))
 		}
 	}}
 	f.parked = append(f.parked, j) // the queue may be in use

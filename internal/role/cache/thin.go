@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
@@ -20,9 +21,6 @@ const (
 	// thinQueue is how long reads may make the link's queue. One waits half as long for its turn.
 	thinQueue = 500 * time.Millisecond
 )
-
-// LinkFull is the refusal of a command that a link has no room for.
-const LinkFull = "the link to the keeper is full"
 
 // A ration bounds the bytes that the reads on their way over a thin link are likely to bring.
 type ration struct {
@@ -65,7 +63,7 @@ func (f *Front) sendIfRoom(now time.Duration, j *job) bool {
 		f.readAtHost(now, j)
 		return true
 	case j.tooLateToCross(now, info.RTT), j.ops == nil && !room && j.queued(now):
-		f.end(now, j, refusal(LinkFull))
+		f.end(now, j, refusedAs(refusal.LinkFull))
 		return true
 	case !room:
 		return false

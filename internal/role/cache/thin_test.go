@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 )
 
@@ -36,7 +37,7 @@ func TestAWriteWithNoTimeToCrossAThinLinkIsRefused(t *testing.T) {
 	s.cache.from.Thin = true
 	var got order.Outcome
 	s.cache.Write(s.now, &order.Request{Ops: []record.Op{{Key: []byte("k")}}, Deadline: s.now + 300*time.Millisecond, Done: func(o order.Outcome) { got = o }})
-	if s.run(stepTime); got.Fate != order.Refused || got.Reason != LinkFull {
+	if s.run(stepTime); got.Fate != order.Refused || got.Reason.Code != refusal.LinkFull {
 		t.Errorf("it ended as %+v", got)
 	}
 }

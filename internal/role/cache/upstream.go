@@ -8,6 +8,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
@@ -103,7 +104,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 	}
 	if j.ops != nil {
 		if !f.Requester.Floors.Lift(j.arrived, j.from, j.ops) {
-			f.end(now, j, refusal(order.AfterDoubt))
+			f.end(now, j, refusedAs(refusal.AfterDoubt))
 			return true
 		}
 		f.outrank(j)
@@ -128,7 +129,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 		msg = appendJob(f.out, f.sent.nextID(), &out, now)
 	}
 	if len(msg)-len(f.out) > MaxAnswerBytes {
-		f.end(now, j, refusal(order.TooLarge))
+		f.end(now, j, refusedAs(refusal.Merging))
 		return true
 	}
 	if j.ops != nil {
@@ -314,7 +315,7 @@ func (f *Front) showResults(now time.Duration, k *keeper, r *wire.Reader, packed
 				}
 			}
 			if !f.Barrier.Passes(now, k.held.Union(j.spared)) {
-				res = refusal(OnItsWay)
+				res = refusedAs(refusal.OnItsWay)
 			}
 		}
 		if res.dated && !f.Barrier.Passes(now, res.held.Union(j.spared)) {
@@ -340,7 +341,7 @@ func (f *Front) recallReads() {
 
 // giveUp ends a sent job that will get no answer.
 func (f *Front) giveUp(now time.Duration, id uint64, j *job) {
-	res := refusal("no answer from a keeper")
+	res := refusedAs(refusal.NoAnswer)
 	if j.ops != nil {
 		res.Outcome = order.Outcome{Fate: order.Uncertain, ID: fmt.Sprintf("%s-%x-%d", f.ID, f.MeshTime(now), id)}
 	} else if keys := j.rationed(); keys > 0 && f.source.Thin { // its answer takes the link all the same

@@ -47,7 +47,7 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 // refusalShown outlasts the time between two tries of an address.
 const refusalShown = 30 * time.Second
 
-type refusal struct {
+type linkRefusal struct {
 	at    time.Duration
 	by    netip.AddrPort
 	cause error

@@ -49,7 +49,7 @@ func (n handler) Observed(now time.Duration, self netip.AddrPort) { n.mesh.Obser
 // Refused ends a process whose ID is taken. Only that refusal is authenticated;
 // anyone can send the others, so they are only reported.
 func (n handler) Refused(now time.Duration, by netip.AddrPort, cause error) {
-	n.refusal = refusal{now, by, cause}
+	n.refusal = linkRefusal{now, by, cause}
 	if errors.Is(cause, link.ErrDuplicateID) {
 		n.mesh.Leave(now, by)
 		n.err = fmt.Errorf("the node at %v refused %q: %w", by, n.cfg.ID, cause)

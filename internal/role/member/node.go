@@ -121,7 +121,7 @@ type Node struct {
 	carries    []*Carry
 	meeting    meeting
 	carryWord  carryWord
-	refusal    refusal // the last of a link
+	refusal    linkRefusal // the last of a link
 
 	duty      duty // nil unless host or standby of the followed epoch
 	view      *view.View

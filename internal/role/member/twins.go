@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/replica"
 	"atoll/internal/storage/store"
@@ -94,7 +95,7 @@ func (t *twins) answered(sentAt time.Duration, o order.Outcome) {
 			t.lookAt = 0
 			return
 		}
-	case len(ops) > 1 && (o.Reason == order.Oversized || o.Reason == order.TooLarge):
+	case len(ops) > 1 && (o.Reason.Code == refusal.Oversized || o.Reason.Code == refusal.Merging):
 		t.unsent, t.tries = slices.Replace(t.unsent, 0, 1, ops[:len(ops)/2], ops[len(ops)/2:]), 0
 		return
 	case t.tries == uncountTries:

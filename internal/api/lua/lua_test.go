@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"atoll/internal/api/resp"
 )
 
 // test/compat compares what scripts do with Valkey. These tests are for their bounds.
@@ -160,7 +162,7 @@ func BenchmarkCompileTheLongest(b *testing.B) {
 func TestScriptsThatOnceDifferedFromRedis(t *testing.T) {
 	for source, want := range map[string]string{
 		"math.floor(27^(1/3))": ":3", "math.floor(math.log10(1e15))": ":15", "math.ceil(math.log10(0.1))": ":-1",
-		"('%.17g'):format(1.07^30)": "7.6122550426620421", "{big_number='123'}": "123", "{verbatim_string={format='txt', string='hi'}}": "hi",
+		"('%.17g'):format(1.07^30)": "7.6122550426620421",
 		"(function() local function sum(n) return n > 0 and 1 + sum(n - 1) or 0 end return sum(1000) end)()": ":1000",
 		"math.randomseed(7) or math.random(1000)":                                                            ":267", "cjson.decode('[0x10, \"a\\tb\"]')[1]": ":16",
 	} {
@@ -193,5 +195,22 @@ func TestTheSineOfAHugeAngleIsRedissToTheLastDigit(t *testing.T) {
 	const valkeys = "-0.85220084976718879"
 	if reply, _ := run(compiled(t, "return ('%.17g'):format(math.sin(1e22))"), testSteps); !strings.Contains(string(reply), valkeys) {
 		t.Fatalf("got %q, want %s", reply, valkeys)
+	}
+}
+
+func TestBigNumbersAndVerbatimStringsKeepTheirTypes(t *testing.T) {
+	for source, want := range map[string][2]string{
+		"{big_number='123'}":                                  {"$3\r\n123\r\n", "(123\r\n"},
+		`{big_number='1\r\n2'}`:                               {"$4\r\n1  2\r\n", "(1  2\r\n"},
+		`{verbatim_string={format='mkd', string='a\r\n'}}`:    {"$3\r\na\r\n\r\n", "=7\r\nmkd:a\r\n\r\n"},
+		"{verbatim_string={format='a', string=''}}":           {"$0\r\n\r\n", "=4\r\na  :\r\n"},
+		"{{verbatim_string={format='text', string='hi'}}, 1}": {"*2\r\n$2\r\nhi\r\n:1\r\n", "*2\r\n=6\r\ntex:hi\r\n:1\r\n"},
+	} {
+		reply, _ := run(compiled(t, "return "+source), testSteps)
+		for i, out := range []resp.Writer{{}, {RESP3: true}} {
+			if out.Relay(reply); string(out.Buf) != want[i] {
+				t.Errorf("in RESP%d, %s gave %q", 2+i, source, out.Buf)
+			}
+		}
 	}
 }

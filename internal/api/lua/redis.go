@@ -216,8 +216,12 @@ func (m *machine) replyTable(out *resp.Writer, t *table, depth int) {
 		out.Status(text)
 	} else if n, ok := m.get(t, "double").(float64); ok {
 		out.Double(m.exactText(n))
-	} else if text, ok := m.taggedText(t); ok {
-		m.reply(out, text, depth)
+	} else if digits, ok := m.get(t, "big_number").(string); ok {
+		m.spendBytes(8 * len(digits))
+		out.BigNumber(digits)
+	} else if format, text, ok := m.verbatim(t); ok {
+		m.spendBytes(3 * len(text))
+		out.VerbatimAs(format, text)
 	} else if pairs, ok := m.get(t, "map").(*table); ok {
 		values = m.flatten(pairs, 2)
 		out.Map(len(values) / 2)
@@ -236,15 +240,11 @@ func (m *machine) replyTable(out *resp.Writer, t *table, depth int) {
 	}
 }
 
-// taggedText finds a big number or a verbatim string. Each is sent as a plain string, as RESP2 has it.
-func (m *machine) taggedText(t *table) (string, bool) {
-	if digits, ok := m.get(t, "big_number").(string); ok {
-		return digits, true
-	}
-	verbatim := m.get(t, "verbatim_string")
-	_, hasFormat := m.fieldOf(verbatim, "format").(string)
-	text, ok := m.fieldOf(verbatim, "string").(string)
-	return text, ok && hasFormat
+func (m *machine) verbatim(t *table) (format, text string, ok bool) {
+	fields := m.get(t, "verbatim_string")
+	format, hasFormat := m.fieldOf(fields, "format").(string)
+	text, ok = m.fieldOf(fields, "string").(string)
+	return format, text, ok && hasFormat
 }
 
 // flatten lists a table's keys, each with its value if width is 2.

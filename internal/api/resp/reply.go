@@ -10,10 +10,10 @@ func Take(replies *[]byte) (mark byte, n int64, text []byte) {
 	mark = (*replies)[0]
 	text, *replies, _ = bytes.Cut((*replies)[1:], []byte("\r\n"))
 	switch mark {
-	case ':', '$', '*', '%', '~':
+	case ':', '$', '=', '*', '%', '~':
 		if n, _ = strconv.ParseInt(string(text), 10, 64); n < 0 && mark != ':' {
 			return '_', 0, nil
-		} else if mark == '$' {
+		} else if mark == '$' || mark == '=' {
 			text, *replies = (*replies)[:n], (*replies)[n+2:]
 		}
 	}
@@ -33,6 +33,15 @@ func (w *Writer) Bool(b bool) {
 	}
 }
 
+// BigNumber writes digits that may not fit 64 bits. RESP2 gets them as a string.
+func (w *Writer) BigNumber(digits string) {
+	if w.RESP3 {
+		w.line('(', digits)
+	} else {
+		w.Text(digits)
+	}
+}
+
 // Relay writes a reply that another Writer has made in RESP3.
 func (w *Writer) Relay(reply []byte) {
 	for len(reply) > 0 {
@@ -44,6 +53,11 @@ func (w *Writer) Relay(reply []byte) {
 			w.Bool(text[0] == 't')
 		case ',':
 			w.Double(string(text))
+		case '(':
+			w.BigNumber(string(text))
+		case '=':
+			format, rest := text[:formatBytes], text[formatBytes+1:]
+			w.VerbatimAs(string(format), string(rest))
 		case '%':
 			w.Map(int(n))
 		case '~':

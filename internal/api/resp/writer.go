@@ -51,13 +51,19 @@ func (w *Writer) NullArray() {
 }
 
 // Verbatim writes text that a terminal client shows as it is.
-func (w *Writer) Verbatim(s string) {
+func (w *Writer) Verbatim(s string) { w.VerbatimAs("txt", s) }
+
+const formatBytes = 3
+
+// VerbatimAs is Verbatim with a format, which is cut or padded to three bytes.
+func (w *Writer) VerbatimAs(format, s string) {
 	if !w.RESP3 {
 		w.Text(s)
 		return
 	}
-	w.number('=', int64(len("txt:")+len(s)))
-	w.Buf = append(append(append(w.Buf, "txt:"...), s...), '\r', '\n')
+	prefix := (format[:min(len(format), formatBytes)] + "   ")[:formatBytes] + ":"
+	w.number('=', int64(len(prefix)+len(s)))
+	w.Buf = append(append(append(w.Buf, prefix...), s...), '\r', '\n')
 }
 
 // Array starts a list of n replies.

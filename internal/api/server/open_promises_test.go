@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
-	"atoll/internal/island/order"
 )
 
 // Each test here requires the wrong reply of a known issue, so it fails on any other, and once the bug is mended.
@@ -29,13 +28,4 @@ func TestOpenATransactionOfManyMembersIsRefusedWithinTheLimits(t *testing.T) {
 		c.script(command, "+QUEUED")
 	}
 	c.script(command, "-"+errTransactionTooWide)
-}
-
-// It should get the first answer.
-func TestOpenARepeatUnderAnIDGetsAnErrorForItsPublish(t *testing.T) {
-	f, _ := startWithBroker(t)
-	c := f.dial()
-	repeated := order.Outcome{Results: []record.Result{{Number: int64(record.Repeated)}, {Number: 1}}}
-	f.requestsOf(c, 2, "ATOLL.ONCE x ATOLL.EXEC 2 INCR n 3 PUBLISH alerts a")[0].Done(repeated)
-	c.expect("[:1 -" + errNotSentAgain + "]")
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 
 	"atoll/internal/data/record"
@@ -10,8 +11,6 @@ import (
 )
 
 // A transaction's messages go once it is saved, ahead of its turn as a bare PUBLISH does. Its reply waits for them.
-
-const errNotSentAgain = "ERR not sent: this ID has run before, and a message goes at most once"
 
 // A message is a transaction's question to the broker, or why that was not put.
 type message struct {
@@ -44,25 +43,27 @@ func (c *conn) askInside(k *call) {
 		return
 	}
 	ops, results, refusal := f.request.Ops[k.first:k.end], f.outcome.Results[k.first:k.end], ""
+	repeated := ops[0].Kind == record.Guard && results[0].Verdict() != record.Ran
 	switch {
 	case k.tx != nil && k.tx.outdated(results):
 		return
-	case ops[0].Kind == record.Guard && results[0].Verdict() != record.Ran:
-		refusal = errNotSentAgain
 	case c.withholds(k, ops):
 		refusal = errNoChannel
 	}
-	c.putMessages(k, parts, refusal)
+	c.putMessages(k, parts, refusal, repeated)
 }
 
-func (c *conn) putMessages(k *call, parts []queued, refusal string) {
+// putMessages sends none for the repeat of an ID, since a message goes at most once. So each reaches no subscriber.
+func (c *conn) putMessages(k *call, parts []queued, refusal string, repeated bool) {
 	for _, q := range askers(parts) {
 		what, own := q.cmd.asks(q.args)
-		if own == "" && (refusal != errNotSentAgain || what.Verb == pubsub.Publish) {
-			own = refusal
-		}
-		m := message{refusal: own}
-		if own == "" {
+		m := message{refusal: cmp.Or(own, refusal)}
+		switch {
+		case m.refusal != "":
+		case repeated && what.Verb == pubsub.Publish:
+			m.question = &question{Question: what, answer: &pubsub.Answer{Counts: []uint64{0}}}
+			m.question.ended.Store(true)
+		default:
 			m.question = c.server.put(what, k.arrived+c.server.hold, c.sock.wake)
 		}
 		k.inside = append(k.inside, m)
@@ -94,7 +95,7 @@ func messagesIn(parts []queued) (b []byte) {
 // startMessages is startQuestion for a transaction that has no keys.
 func (c *conn) startMessages(k *call) bool {
 	if k.inside == nil && c.mayAsk(k) {
-		c.putMessages(k, k.parts(), "")
+		c.putMessages(k, k.parts(), "", false)
 	}
 	return k.inside != nil || k.refusal != ""
 }

@@ -36,7 +36,7 @@ func TestOnlyATransactionThatHasJustRunPublishes(t *testing.T) {
 	c.expect("[:1 :1]")
 
 	f.requestsOf(c, 2, once)[0].Done(order.Outcome{Results: []record.Result{{Number: int64(record.Repeated)}, {Number: 1}}})
-	c.expect("[:1 -" + errNotSentAgain + "]")
+	c.expect("[:1 :0]")
 	f.requestsOf(c, 2, once)[0].Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(refusal.NoHost)})
 	c.expect("-TRYAGAIN...")
 	f.requestsOf(c, 1, "WATCH n", "MULTI", "PUBLISH alerts a", "EXEC")[0].Done(order.Outcome{Results: []record.Result{{Status: record.Outdated}}})

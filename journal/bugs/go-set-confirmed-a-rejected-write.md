@@ -22,4 +22,12 @@
 
 **Cost.** A keeper takes 20 ns longer for each pipelined `SET`, and 160 ns if its store has a stock.
 
-**Left.** A stock that has yet to reach the app's keeper, as in a merge (`TestOpenASetThatMetAStockSharesTheReceiptOfItsRequest`). The host could refuse the whole request, but it cannot tell a pipeline from a transaction, whose other commands must run. That was not tried.
+## A stock that the keeper has yet to get
+
+**How it showed.** In a merge the keeper did not know the stock, so the `SET` shared a request and its `SAVED`.
+
+**Fix.** A request says whether it has several commands, since a transaction's other commands must still run. If a `SET` in such a request meets a stock, the host refuses all of it. Its writes get `TRYAGAIN`, and their next tries go alone, as after any final refusal.
+
+**Tests.** `TestASetThatMeetsAStockSharesNoReceipt` and `TestTheHostLearnsWhichRequestsAreShared`.
+
+**Cost.** One byte for each shared request, and one retry for the writes beside such a `SET`. Giving that request no receipt would be free, but its saved writes would then be `NOT_SAVED`.

@@ -96,3 +96,15 @@ func TestARefusalIsFinalInAnyWords(t *testing.T) {
 	f.requestsOf(c, 1, "SET k v")[0].Done(order.Outcome{Fate: order.Refused, Reason: refusal.Refusal{Code: refusal.StoreFull, Detail: "no room is left"}})
 	c.expect("-ERR no room is left")
 }
+
+func TestTheHostLearnsWhichRequestsAreShared(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	for _, commands := range [][]string{{"SET a 1", "SET b 1"}, {"MSET a 1 b 1"}} {
+		requests := f.requestsOf(c, 2, commands...)
+		if shared := requests[0].Ops[0].Shared; shared != (len(commands) > 1) {
+			t.Errorf("%q is shared: %v", commands, shared)
+		}
+		endAll(requests, func(*order.Request) refusal.Code { return refusal.None })
+	}
+}

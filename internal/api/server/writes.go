@@ -27,6 +27,7 @@ type flight struct {
 	seen    frontier.Frontier // the same
 	landed  atomic.Bool
 	givenUp bool
+	shared  bool // by several commands
 
 	sent      sending
 	parking   *parking // nil unless it, or another, has had to wait
@@ -107,6 +108,7 @@ func (c *conn) board(k *call, ops []record.Op) {
 		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Need: c.brought, Session: uint32(c.id), Deadline: deadline}, sent: c.sendingOf(k)}
 	}
 	f := c.filling
+	f.shared = len(f.request.Ops) > 0
 	f.increment = max(f.increment, k.increment)
 	k.flight, k.first, k.end = f, len(f.request.Ops), len(f.request.Ops)+len(ops)
 	f.request.Ops = append(f.request.Ops, ops...)
@@ -126,6 +128,7 @@ func (c *conn) launch() {
 // takeOff hands a request to the backend.
 func (c *conn) takeOff(f *flight, noted uint64) {
 	f.started, f.request.Ops[0].Turn, f.request.Ops[0].Pace = true, c.turnOf(f), c.pace()
+	f.request.Ops[0].Shared = f.shared
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
 	wave := c.server.flying.join()

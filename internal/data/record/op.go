@@ -116,6 +116,7 @@ type Op struct {
 	Cond        Cond
 	WantOld     bool
 	Several     bool               // its command writes other keys too
+	Shared      bool               // in a request's first Op: the request has several commands
 	Pace        Pace               // of the request, if this is its first Op. It travels only to a keeper
 	Waited      uint16             // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
 	Timing      Timing             // for Set and Expire
@@ -213,7 +214,8 @@ const (
 	opHighKindShift = 13
 	opPaceShift     = 17
 	opSpares        = 1 << 19
-	opUnknown       = 1 << 20
+	opShared        = 1 << 20
+	opUnknown       = 1 << 21
 )
 
 func (op *Op) hasValue() bool {
@@ -234,6 +236,9 @@ func (op Op) Append(b []byte) []byte {
 	}
 	if op.Several {
 		head |= opSeveral
+	}
+	if op.Shared {
+		head |= opShared
 	}
 	if op.Waited > 0 {
 		head |= opRetried
@@ -290,7 +295,7 @@ func (op *Op) Read(r *wire.Reader) {
 	head := r.Uint()
 	op.Kind, op.Cond = Kind(head>>opKindShift&15|head>>opHighKindShift&15<<4), Cond(head>>opCondShift&7)
 	op.WantOld, op.Several = head&opWantsOld != 0, head&opSeveral != 0
-	op.Pace = Pace(head >> opPaceShift)
+	op.Pace, op.Shared = Pace(head>>opPaceShift&3), head&opShared != 0
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
 	}

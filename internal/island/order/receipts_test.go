@@ -17,14 +17,15 @@ func newSequencerWithStock() *sequencer {
 	return s
 }
 
-// An expected failure: see journal/bugs/go-set-confirmed-a-rejected-write.md.
-func TestOpenASetThatMetAStockSharesTheReceiptOfItsRequest(t *testing.T) {
-	s := newSequencerWithStock()
-	s.runFor(t, 0, 1000, record.Op{Key: []byte("other"), Name: record.Name{Sender: 1, Number: 1}}, record.Op{Key: []byte("beds")})
-	if len(s.book.lines) != 1 || s.results[1].Status != record.WrongType {
-		t.Fatalf("%d senders have receipts after %+v, which is not the open bug", len(s.book.lines), s.results)
+// A client takes SAVED for the OK of each SET in a pipeline. A transaction's other commands must still run.
+func TestASetThatMeetsAStockSharesNoReceipt(t *testing.T) {
+	for _, shared := range []bool{true, false} {
+		s := newSequencerWithStock()
+		s.runFor(t, 0, 1000, record.Op{Key: []byte("other"), Name: record.Name{Sender: 1, Number: 1}, Shared: shared}, record.Op{Key: []byte("beds")})
+		if _, ran := s.store.Get(nil, []byte("other")); ran == shared || (len(s.book.lines) == 1) != ran {
+			t.Errorf("shared is %v: the other write has run: %v, and %d senders have receipts", shared, ran, len(s.book.lines))
+		}
 	}
-	t.Skip("open: the request is SAVED, which a client takes for each SET's OK")
 }
 
 func TestASetThatMetAStockHasNoReceipt(t *testing.T) {

@@ -264,7 +264,7 @@ func (s *sequencer) runAll(steps []step) bool {
 // tell runs a step, and adds its result to the answer.
 func (s *sequencer) tell(st *step) {
 	result := s.runStep(st)
-	if vetoes(st, result.Status) {
+	if s.vetoes(st, result.Status) {
 		s.veto = result.Status
 	}
 	if s.results, s.told = append(s.results, result), s.told+len(result.Old); st.op.Kind == record.AddFloat {

@@ -110,8 +110,9 @@ func (s *sequencer) uncountStock(st *step, state record.State) record.Result {
 }
 
 // vetoes reports whether a step's status refuses its whole request. Half of an MSET must not run, and an ID must not remember a passing failure.
-func vetoes(st *step, status record.Status) bool {
-	return status == record.Ungranted || status == record.WrongType && st.op.Several
+// A SET that fails must not share a receipt with other commands; see onlyMetStocks.
+func (s *sequencer) vetoes(st *step, status record.Status) bool {
+	return status == record.Ungranted || status == record.WrongType && (st.op.Several || Blind(st.op) && s.request[0].op.Shared)
 }
 
 // onlyMetStocks reports whether a request was of plain SETs, and all failed. It gets no receipt, since a client takes SAVED for their OK.

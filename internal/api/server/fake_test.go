@@ -16,6 +16,7 @@ import (
 	"atoll/internal/api/resp"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/status"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
@@ -48,6 +49,7 @@ type fake struct {
 	seq     uint64
 	stalled bool
 	waiting []*order.Request
+	adopted []record.Op   // see handedOver
 	expiry  order.Outcome // of a stalled request at its deadline
 	early   time.Duration // how long before that it comes; the server waits only a little longer
 }
@@ -57,7 +59,7 @@ const pulseEvery = 50 * time.Millisecond
 
 func start(t testing.TB, cfg Config) *fake {
 	f := &fake{t: t, store: store.New(), born: time.Now(), reads: make(chan *cache.Read, maxQueued),
-		expiry: order.Outcome{Fate: order.Refused, Reason: "no host"}}
+		expiry: order.Outcome{Fate: order.Refused, Reason: refusal.Saying("no host")}}
 	f.held.Store(new(frontier.Frontier))
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
@@ -142,7 +144,7 @@ func (f *fake) Read(r *cache.Read) {
 		f.reads <- r
 	case f.stuck.Load():
 	case f.stale.Load() || !f.Held().Covers(r.Need):
-		r.Done(cache.Answer{Refusal: "behind"})
+		r.Done(cache.Answer{Refusal: refusal.Saying("behind")})
 	default:
 		held := f.Held()
 		for !f.store.Sort() {
@@ -207,7 +209,11 @@ func (f *fake) saveLocked(r *order.Request) {
 
 // apply writes op on top of state, which need not be the key's latest.
 func (f *fake) apply(op record.Op, dot frontier.Dot, state record.State) record.Result {
-	next, hidden, result := state.Apply(op, record.Write{Dot: dot, Stamp: 1000 * int64(dot.Origin)})
+	w := record.Write{Dot: dot, Stamp: 1000 * int64(dot.Origin)}
+	next, hidden, result := state.Apply(op, w)
+	if op.Kind == record.Adopt {
+		next, hidden, result = state.Adopt(op, nil, w)
+	}
 	b := record.NewBuilder(dot)
 	b.Add(op.Key, next, hidden)
 	batch := b.Finish()

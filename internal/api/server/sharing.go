@@ -2,12 +2,10 @@ package server
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
@@ -55,7 +53,8 @@ func (c *conn) keysHold(ops []record.Op) (old int, alone bool) {
 			old += requestOldBytes / 16
 		}
 		// A query may use up a request's limits. A SET of a stock must share no outcome, which would pass for its OK.
-		alone = alone || op.Kind >= record.Select || op.Kind == record.Copy && own.HasCollections() ||
+		// The host may refuse a closed client's transfer, to spare another node's write.
+		alone = alone || op.Kind >= record.Select || op.Several && c.hungUp || op.Kind == record.Copy && own.HasCollections() ||
 			len(c.queue) > 1 && (op.Several && op.Kind.MovesStock() || (op.Several || order.Blind(*op)) && c.mayBeStock(own, op.Key))
 		c.noteComing(own, op, size)
 	}
@@ -93,18 +92,7 @@ func (c *conn) noteComing(own *store.Store, op *record.Op, before int) {
 	c.unanswered[hashKey(op.Key)] = comingValue{max(was.bytes, v.bytes), was.stock || v.stock}
 }
 
-// finalCode begins the error for a refusal that one of a request's commands would get again. It is "" for any other.
-func finalCode(reason string) string {
-	switch {
-	case reason == order.Oversized, reason == order.Overran, strings.HasPrefix(reason, phrase.StoreFull):
-		return "ERR "
-	case reason == order.OnStock:
-		return "WRONGTYPE "
-	}
-	return ""
-}
-
-// suspects are the keys of shared requests that got such a refusal all the same. Their next tries go alone, and so get their own outcomes.
+// suspects are the keys of shared requests that got a final refusal all the same. Their next tries go alone, and so get their own outcomes.
 type suspects struct {
 	until atomic.Int64
 	mu    sync.Mutex

@@ -27,6 +27,7 @@ type flight struct {
 	seen    frontier.Frontier // the same
 	landed  atomic.Bool
 	givenUp bool
+	shared  bool // by several commands
 
 	sent      sending
 	parking   *parking // nil unless it, or another, has had to wait
@@ -34,6 +35,7 @@ type flight struct {
 	contested bool     // see overtaken
 	gone      bool     // its client has
 	reordered bool     // and so its ops may not be those of its commands
+	shielded  bool     // see shield
 	started   bool
 	earlier   waves // see putInOrder
 }
@@ -106,6 +108,7 @@ func (c *conn) board(k *call, ops []record.Op) {
 		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Need: c.brought, Session: uint32(c.id), Deadline: deadline}, sent: c.sendingOf(k)}
 	}
 	f := c.filling
+	f.shared = len(f.request.Ops) > 0
 	f.increment = max(f.increment, k.increment)
 	k.flight, k.first, k.end = f, len(f.request.Ops), len(f.request.Ops)+len(ops)
 	f.request.Ops = append(f.request.Ops, ops...)
@@ -125,6 +128,7 @@ func (c *conn) launch() {
 // takeOff hands a request to the backend.
 func (c *conn) takeOff(f *flight, noted uint64) {
 	f.started, f.request.Ops[0].Turn, f.request.Ops[0].Pace = true, c.turnOf(f), c.pace()
+	f.request.Ops[0].Shared = f.shared
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
 	wave := c.server.flying.join()
@@ -176,6 +180,7 @@ func (c *conn) answerWrite(k *call) bool {
 		return false
 	}
 	c.noteTurn(k, &f.outcome)
+	c.noteHostLeftOut(k)
 	switch outcome := &f.outcome; {
 	case outcome.Fate == order.Saved && f.reordered: // nobody reads it
 		c.out.Null()
@@ -192,13 +197,12 @@ func (c *conn) answerWrite(k *call) bool {
 		}
 		c.inside = k.inside
 		c.answerSaved(k, ops, outcome.Results[k.first:k.end])
-	case outcome.Fate == order.Refused && finalCode(outcome.Reason) != "" && len(ops) == len(f.request.Ops):
-		c.fail(k, finalCode(outcome.Reason)+outcome.Reason)
 	case outcome.Fate == order.Refused && ops[0].Kind != record.Ask:
-		if finalCode(outcome.Reason) != "" {
+		alone := len(ops) == len(f.request.Ops)
+		if outcome.Reason.Final() && !alone {
 			c.server.suspects.add(ops, c.now)
 		}
-		c.fail(k, "TRYAGAIN "+outcome.Reason)
+		c.fail(k, outcome.Reason.OfWrite(alone))
 	default:
 		c.doubtWrite(f.request.Ops[0].Turn, ops)
 		c.answerUncertain(k, outcome.ID)

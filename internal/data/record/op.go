@@ -38,7 +38,7 @@ const (
 
 	Restore // the conflict whose version is Match
 	Dismiss // the same
-	Adopt   // a conflict from a backup; see AdoptOp
+	Adopt   // a conflict from a backup; see AdoptOp. If it is Derived, it does nothing if the key has that value
 	Fill    // a Set if the key has no value, answered with a count
 	Prune   // the history that the horizon in Value removes
 	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it. If it is Derived, they only stand for the command's own
@@ -116,6 +116,7 @@ type Op struct {
 	Cond       Cond
 	WantOld    bool
 	Several    bool               // its command writes other keys too
+	Shared     bool               // in a request's first Op: the request has several commands
 	Pace       Pace               // of the request, if this is its first Op. It travels only to a keeper
 	Waited     uint16             // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
 	Timing     Timing             // for Set and Expire
@@ -208,7 +209,8 @@ const (
 	opHighKindShift = 13
 	opPaceShift     = 17
 	opSpares        = 1 << 19
-	opUnknown       = 1 << 20
+	opShared        = 1 << 20
+	opUnknown       = 1 << 21
 )
 
 func (op *Op) hasValue() bool {
@@ -229,6 +231,9 @@ func (op Op) Append(b []byte) []byte {
 	}
 	if op.Several {
 		head |= opSeveral
+	}
+	if op.Shared {
+		head |= opShared
 	}
 	if op.Waited > 0 {
 		head |= opRetried
@@ -285,7 +290,7 @@ func (op *Op) Read(r *wire.Reader) {
 	head := r.Uint()
 	op.Kind, op.Cond = Kind(head>>opKindShift&15|head>>opHighKindShift&15<<4), Cond(head>>opCondShift&7)
 	op.WantOld, op.Several = head&opWantsOld != 0, head&opSeveral != 0
-	op.Pace = Pace(head >> opPaceShift)
+	op.Pace, op.Shared = Pace(head>>opPaceShift&3), head&opShared != 0
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
 	}
@@ -329,7 +334,7 @@ const (
 	Overflow          // Incr would have left the 64-bit range
 	Outdated          // the key is not at the version that the Op named
 	Unreadable        // the host could not read the key's history
-	OutOfTurn         // as a request's only result: it came too late, and none of it ran
+	OutOfTurn         // as a request's only result: it came too late, and none of it ran. Among others: its client had gone, and it gave way to a later write
 	Unmerged          // likewise: it depends on its keys, and the host lacks records that may have changed them
 	NoRoom            // likewise: it would make a full store larger. Old says why
 	TooLong           // the value would pass MaxValueBytes

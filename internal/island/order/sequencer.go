@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -43,22 +44,23 @@ type sequencer struct {
 
 	work work
 
-	attempts    []attempt         // not yet in the store, oldest first
-	ticket, seq uint64            // of the request being run
-	request     []step            // its steps
-	counting    *record.Counting  // what they have added, while those under an ID run
-	unmet       int64             // so many of its next steps stand behind a Require that has failed
-	lastUntil   int               // its steps before this one are put before no other write; see require
-	told        int               // see MaxToldBytes
-	veto        record.Status     // Applied, unless one of its steps vetoes it
-	awaited     []byte            // see await
-	sawPart     [][]byte          // the keys that it, or its app, may have read without all their rows. It removes none of those unless it is whole
-	readTies    frontier.Frontier // see noteTies
-	streamGave  bool              // an earlier stream of the command being run has given entries
-	moved       int               // see moveRow
-	sizeBefore  int               // of the batch
-	expiredRoom int               // see record.Edit
-	firstDot    frontier.Dot      // of its entries
+	attempts    []attempt           // not yet in the store, oldest first
+	ticket, seq uint64              // of the request being run
+	request     []step              // its steps
+	counting    *record.Counting    // what they have added, while those under an ID run
+	unmet       int64               // so many of its next steps stand behind a Require that has failed
+	lastUntil   int                 // its steps before this one are put before no other write; see require
+	told        int                 // see MaxToldBytes
+	veto        record.Status       // Applied, unless one of its steps vetoes it
+	awaited     []byte              // see await
+	sawPart     [][]byte            // the keys that it, or its app, may have read without all their rows. It removes none of those unless it is whole
+	readTies    frontier.Frontier   // see noteTies
+	streamGave  bool                // an earlier stream of the command being run has given entries
+	moved       int                 // see moveRow
+	remade      []collection.Member // see spareMembers
+	sizeBefore  int                 // of the batch
+	expiredRoom int                 // see record.Edit
+	firstDot    frontier.Dot        // of its entries
 
 	// Gone, which may be nil, says which ended lives no island can renew.
 	Gone record.Gone
@@ -198,7 +200,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	return true
 }
 
-// refuse answers a request that has not run. See refusal for what the results mean.
+// refuse answers a request that has not run. See whyRefused for what the results mean.
 func (s *sequencer) refuse(steps []step, ticket, seq uint64, results ...record.Result) {
 	s.endWants(steps)
 	s.builder.Add(steps[0].op.Key, record.State{}, nil)
@@ -256,7 +258,7 @@ func (s *sequencer) runAll(steps []step) bool {
 // tell runs a step, and adds its result to the answer.
 func (s *sequencer) tell(st *step) {
 	result := s.runStep(st)
-	if vetoes(st, result.Status) {
+	if s.vetoes(st, result.Status) {
 		s.veto = result.Status
 	}
 	if s.results, s.told = append(s.results, result), s.told+len(result.Old); st.op.Kind == record.AddFloat {
@@ -349,7 +351,7 @@ func (s *sequencer) run(st *step) record.Result {
 	if s.overwrittenSince(st, state) {
 		s.turns.late = s.restsOnOthers(st)
 		s.add(st.op.Key, state.Clone(), nil)
-		return record.Result{Status: record.Skipped}
+		return record.Result{Status: record.OutOfTurn}
 	}
 	s.claim(st)
 	st.op.Absent, st.op.RestsOn = s.absent(&st.op, state), s.restsOn(&st.op)

@@ -86,10 +86,9 @@ func (h *Head) settle() {
 	for i := range h.lives {
 		l := &h.lives[i]
 		l.timer = l.longest(h.pins)
-		untaken := h.untaken(l)
-		l.mayShow = l.kind == h.Type && l.runs() && len(untaken) > 0 && h.mayStand(l)
+		l.mayShow = l.kind == h.Type && l.runs() && !h.isTaken(l) && h.mayStand(l)
 		if l.mayShow {
-			h.Live = h.Live.Union(untaken)
+			h.Live = h.Live.Union(h.untaken(l, l.records))
 		} else if l.shows {
 			l.shows, h.Sure, h.hollow = false, false, true
 		}

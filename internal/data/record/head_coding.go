@@ -12,7 +12,7 @@ import (
 //	value   = headMark, role, and for a head: word, origins, tops, lives, removals
 //	word    = event, flags, the step's count and log; if a flag says so: deadline, setting, due
 //	tops    = top, its signer, pins, a bit for each type that has a top, and those
-//	life    = kind, flags, births, records, latest, wrote; by the flags: timers, passed, pinned, notice, adopts
+//	life    = kind, flags, births, records, latest, wrote; by the flags: timers, passed, pinned, notice, idle, adopts
 //	removal = kind, form, dot, signer, lives, held, lacked, under, again
 //
 // Stamps and times are distances from the sibling's stamp. Roles and flags have room for packed members.
@@ -86,6 +86,8 @@ const (
 	lifeHasPassed
 	lifeIsPinned
 	lifeHasNotice
+	lifeHasIdle
+	lifeHasLost
 	lifeAdopts
 	lifeUnknown
 )
@@ -191,7 +193,8 @@ func (c headCoder) readTops(r *wire.Reader, f *facts) {
 
 func (c headCoder) appendLife(b []byte, l *headLife) []byte {
 	b = wire.AppendUint(append(b, byte(l.kind)), flag(l.shows, lifeShows)|flag(l.leapt, lifeLeapt)|flag(len(l.timers) > 0, lifeHasTimers)|
-		flag(l.passed != 0, lifeHasPassed)|flag(l.pinned != 0, lifeIsPinned)|flag(l.noticed(), lifeHasNotice)|flag(len(l.adopts) > 0, lifeAdopts))
+		flag(l.passed != 0, lifeHasPassed)|flag(l.pinned != 0, lifeIsPinned)|flag(l.noticed(), lifeHasNotice)|
+		flag(len(l.idle) > 0, lifeHasIdle)|flag(l.lost, lifeHasLost)|flag(len(l.adopts) > 0, lifeAdopts))
 	b = wire.AppendUint(b, uint64(len(l.births)))
 	for _, birth := range l.births {
 		b = c.appendRank(b, birth)
@@ -208,6 +211,9 @@ func (c headCoder) appendLife(b []byte, l *headLife) []byte {
 	if l.noticed() {
 		b = c.appendAnyDot(b, l.notice)
 	}
+	if len(l.idle) > 0 {
+		b = c.appendRecords(b, l.idle)
+	}
 	if len(l.adopts) > 0 {
 		b = c.appendRecords(b, l.adopts)
 	}
@@ -217,7 +223,7 @@ func (c headCoder) appendLife(b []byte, l *headLife) []byte {
 func (c headCoder) readLife(r *wire.Reader) (l headLife) {
 	l.kind = Type(r.Byte())
 	flags := r.Uint()
-	l.shows, l.leapt = flags&lifeShows != 0, flags&lifeLeapt != 0
+	l.shows, l.leapt, l.lost = flags&lifeShows != 0, flags&lifeLeapt != 0, flags&lifeHasLost != 0
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		l.births = append(l.births, c.readRank(r))
 	}
@@ -235,6 +241,9 @@ func (c headCoder) readLife(r *wire.Reader) (l headLife) {
 	}
 	if flags&lifeHasNotice != 0 {
 		l.notice = c.readAnyDot(r)
+	}
+	if flags&lifeHasIdle != 0 {
+		l.idle = c.readRecords(r)
 	}
 	if flags&lifeAdopts != 0 {
 		l.adopts = c.readRecords(r)

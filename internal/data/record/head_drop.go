@@ -90,7 +90,7 @@ func (n *headWrite) forget() {
 	}
 	i := slices.IndexFunc(n.removals, func(r removal) bool { return r.lives.Has(birth.dot) })
 	switch {
-	case i >= 0 && (len(n.untaken(&l)) > 0 || n.removals[i].under.compare(birth) >= 0), i < 0 && n.rivalTop(l.kind).compare(birth) >= 0:
+	case i >= 0 && (!n.isTaken(&l) || n.removals[i].under.compare(birth) >= 0), i < 0 && n.rivalTop(l.kind).compare(birth) >= 0:
 		return // some of its cells may be conflicts
 	case i < 0 && l.kind == TypeHash:
 		i, n.removals = len(n.removals), append(n.removals, removal{dot: l.notice, kind: l.kind, lives: l.nameSet(), form: vouches, by: signer{stamp: n.w.Stamp}})

@@ -12,6 +12,7 @@ type headLife struct {
 	kind    Type
 	births  []rank            // sorted by dot, which is that of the first row. A cell names one
 	records frontier.Frontier // for each log, from its first write of the life to its last
+	idle    frontier.Frontier // the last of those, if no app has written a cell by them
 	adopts  frontier.Frontier // the records from before disk format 8 whose rows are its cells
 	timers  timers
 	latest  rank  // of its cells
@@ -20,6 +21,7 @@ type headLife struct {
 
 	passed int64 // a host has found that this deadline has come
 	leapt  bool  // but perhaps only by a clock's leap
+	lost   bool  // some of its cells may have been beaten by then. They stay conflicts
 
 	// These two say something of the writer's rows. No row is judged by them.
 	shows  bool
@@ -52,9 +54,6 @@ const (
 	vouches                 // it takes nothing, and only stands for the tokens of hashes that were emptied; see forget
 	removalForms
 )
-
-// ranksByBirth is true of a type that is of no use in part.
-func (t Type) ranksByBirth() bool { return t == TypeHash || t == TypeStream }
 
 func (l *headLife) has(birth frontier.Dot) bool { return l.birth(birth) != nil }
 
@@ -94,18 +93,35 @@ func (l *headLife) noticed() bool { return l.notice != frontier.Dot{} }
 // lapsed reports whether l has ended, though an island that did not know its deadline wrote it afterwards.
 func (l *headLife) lapsed() bool { return !l.runs() && (l.leapt || l.wrote >= l.timer.deadline) }
 
+// keepsLosers reports whether the beaten cells of l are conflicts. If it had ended before, they had no value to lose.
+func (l *headLife) keepsLosers() bool { return l.runs() || l.lapsed() || l.lost }
+
 func (l *headLife) showsBy(births []frontier.Dot) bool {
 	return l.mayShow && slices.ContainsFunc(births, l.has)
 }
 
 // touch puts the records of one log from a seq up to dot in l.
-func (l *headLife) touch(from uint64, dot frontier.Dot) {
+func (l *headLife) touch(from uint64, dot frontier.Dot, adds bool) {
 	for _, r := range l.records {
 		if r.Origin == dot.Origin {
 			from = min(from, r.First)
 		}
 	}
-	l.records, l.notice = l.records.Add(frontier.Range{Origin: dot.Origin, First: from, Last: dot.Seq}), frontier.Dot{}
+	own := frontier.Of(frontier.Range{Origin: dot.Origin, First: from, Last: dot.Seq})
+	if adds {
+		l.idle = l.idle.Minus(own)
+	} else {
+		l.idle = l.idle.Union(own.Minus(l.records))
+	}
+	l.records, l.notice = l.records.Union(own), frontier.Dot{}
+}
+
+// adds is the records that may have written an app's cell.
+func (l *headLife) adds() frontier.Frontier {
+	if len(l.idle) == 0 {
+		return l.records
+	}
+	return l.records.Minus(l.idle)
 }
 
 // fuse makes one life of l and another, or takes in another copy of l.
@@ -126,7 +142,9 @@ func (l *headLife) fuse(other *headLife) {
 	}
 	byDot := func(a, b rank) int { return CompareDots(a.dot, b.dot) }
 	l.births = slices.Compact(sortedTogether(l.births, other.births, byDot))
+	adds := l.adds().Union(other.adds())
 	l.records, l.adopts, l.timers = l.records.Union(other.records), l.adopts.Union(other.adopts), l.timers.join(other.timers)
+	l.idle, l.lost = l.records.Minus(adds), l.lost || other.lost
 	l.latest, l.pinned, l.wrote = l.latest.max(other.latest), max(l.pinned, other.pinned), max(l.wrote, other.wrote)
 	if other.passed >= l.passed {
 		l.passed, l.leapt = other.passed, other.leapt && (l.leapt || other.passed > l.passed)
@@ -177,9 +195,11 @@ func (f *facts) add(l headLife, fuses func(*headLife) bool) *headLife {
 	return &f.lives[len(f.lives)-1]
 }
 
-// untaken is the records of a life that may have cells which no removal has taken.
-func (h *Head) untaken(l *headLife) frontier.Frontier {
-	records := l.records
+// isTaken reports whether removals have taken all that apps have added to a life.
+func (h *Head) isTaken(l *headLife) bool { return len(h.untaken(l, l.adds())) == 0 }
+
+// untaken is those of a life's records that no removal has taken.
+func (h *Head) untaken(l *headLife, records frontier.Frontier) frontier.Frontier {
 	for i := range h.removals {
 		r := &h.removals[i]
 		if r.form != vouches && !slices.ContainsFunc(l.births, func(b rank) bool { return !r.lives.Has(b.dot) }) {
@@ -193,19 +213,19 @@ func (h *Head) untaken(l *headLife) frontier.Frontier {
 
 // mayStand is false if all the cells of a life are beaten.
 func (h *Head) mayStand(l *headLife) bool {
-	if !l.kind.ranksByBirth() {
+	if l.kind != TypeHash {
 		return l.latest.compare(h.rivalTop(l.kind)) > 0
 	}
 	return slices.ContainsFunc(l.births, func(b rank) bool { return h.stands(l, b, l.pinned) })
 }
 
-// stands reports whether the cells of a hash or a stream that have a birth and a pin are unbeaten.
+// stands reports whether the cells of a hash that have a birth and a pin are unbeaten.
 // A pin outranks a string only by voiding it, since that tells whose write the string was.
 func (h *Head) stands(l *headLife, birth rank, pinned int64) bool {
 	if birth.compare(h.tops[TypeString]) <= 0 || birth.max(rank{stamp: pinned}).compare(h.rivalTop(l.kind)) < 0 {
 		return false
 	}
-	return l.kind != TypeHash || !h.isDeleted(l, birth.dot, pinned)
+	return !h.isDeleted(l, birth.dot, pinned)
 }
 
 // isDeleted reports whether a DEL beats the edits of a hash that have a pin. So does a drop, which only a writer that was written off can miss.

@@ -84,12 +84,12 @@ func (n *headWrite) raise(to rank, op *Op) {
 }
 
 // fuseShown makes one life of those that show, which the records from a seq on have written.
-func (n *headWrite) fuseShown(from uint64) *headLife {
+func (n *headWrite) fuseShown(from uint64, adds bool) *headLife {
 	i := slices.IndexFunc(n.lives, func(l headLife) bool { return l.shows })
 	shown := n.lives[i]
 	n.lives = slices.Delete(n.lives, i, i+1)
 	l := n.add(shown, func(other *headLife) bool { return other.shows })
-	l.touch(from, n.w.Dot)
+	l.touch(from, n.w.Dot, adds)
 	l.shows = true
 	return l
 }
@@ -150,7 +150,7 @@ type Edit struct {
 
 // LeastStamp is the earliest that a command may have which writes rows of a type from the record at first on.
 func (h *Head) LeastStamp(t Type, first frontier.Dot) int64 {
-	if h.Exists && t.ranksByBirth() {
+	if h.Exists && t == TypeHash {
 		return 0
 	}
 	return Write{Dot: first}.above(h.rivalTop(t)).Stamp
@@ -170,12 +170,12 @@ func (h *Head) joins(e *Edit, op *Op) membership {
 	var newest rank
 	for i := range h.lives {
 		for _, b := range h.lives[i].births {
-			if l := &h.lives[i]; l.shows && (!l.kind.ranksByBirth() || h.stands(l, b, pinned)) {
+			if l := &h.lives[i]; l.shows && (l.kind != TypeHash || h.stands(l, b, pinned)) {
 				newest = newest.max(b)
 			}
 		}
 	}
-	if e.Type.ranksByBirth() && op.Floor > newest.stamp {
+	if e.Type == TypeHash && op.Floor > newest.stamp {
 		pinned = max(pinned, op.Floor)
 	}
 	return membership{newest.dot, pinned}
@@ -188,13 +188,13 @@ func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []S
 	if n.event, n.Sure = e.Event.In(e.Type), e.Sure; e.Chore && h.Exists {
 		n = h.chore(s, w.Dot)
 		n.event = e.Event.In(e.Type)
-		n.lifeOf(in.birth).touch(e.First.Seq, w.Dot)
+		n.lifeOf(in.birth).touch(e.First.Seq, w.Dot, false)
 		return n.state()
 	}
 	var l *headLife
 	switch {
 	case h.Exists:
-		l, by.Cond = n.fuseShown(e.First.Seq), Derived
+		l, by.Cond = n.fuseShown(e.First.Seq, e.Adds), Derived
 	case e.Adds:
 		l = n.begin(e, op)
 	default: // its tombs belong to no life
@@ -202,7 +202,7 @@ func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []S
 		return n.state()
 	}
 	if l.wrote, l.shows = max(l.wrote, e.Now), e.Left; e.Adds {
-		if l.pinned = max(l.pinned, in.pinned); !e.Type.ranksByBirth() {
+		if l.pinned = max(l.pinned, in.pinned); e.Type != TypeHash {
 			l.latest = n.w.rank()
 		}
 		n.tops[e.Type] = n.tops[e.Type].max(l.latest)
@@ -217,7 +217,7 @@ func (n *headWrite) begin(e *Edit, op *Op) *headLife {
 	n.forget()
 	birth := rank{e.Born, e.First}
 	l := headLife{kind: e.Type, births: []rank{birth}, latest: birth, timers: firstTimers(e.First, op)}
-	if l.touch(e.First.Seq, n.w.Dot); e.Type == TypeHash {
+	if l.touch(e.First.Seq, n.w.Dot, true); e.Type == TypeHash {
 		n.tokens = append(n.tokens, e.First)
 	}
 	n.lives, n.replaces, n.timed = append(n.lives, l), true, len(l.timers) > 0
@@ -257,7 +257,7 @@ func (h *Head) SetAfter(op Op) Op {
 // Retimed is the write w of an Expire that gives a collection a deadline, or takes it away.
 func (h *Head) Retimed(s State, op *Op, w Write) (next State, hidden []Sibling) {
 	n := h.write(s, w)
-	l := n.fuseShown(w.Dot.Seq)
+	l := n.fuseShown(w.Dot.Seq, false)
 	l.timers, n.event = l.timers.changed(l.names(), op, n.w), WasTimed
 	if l.timer = l.longest(nil); l.timer.deadline == 0 {
 		n.event = WasPersisted
@@ -279,7 +279,7 @@ type Unheld struct {
 func (h *Head) Removed(s State, op *Op, unheld Unheld, w Write) (next State, hidden []Sibling) {
 	n := h.write(s, w)
 	n.w = n.w.above(n.top)
-	l := n.fuseShown(w.Dot.Seq)
+	l := n.fuseShown(w.Dot.Seq, false)
 	r := removal{dot: w.Dot, by: op.signer(n.w), kind: l.kind, held: h.past.Add(upTo(w.Dot)).Minus(unheld.Records),
 		lacked: h.past.Intersect(unheld.Records), under: h.rivalTop(l.kind), forSet: !op.Deletes()}
 	for _, b := range l.births {
@@ -320,7 +320,8 @@ func (h *Head) Ended(s State, c Clock, dot frontier.Dot) State {
 		if l.shows {
 			n.unseen, n.event = false, WasExpired
 		}
-		l.touch(dot.Seq, dot)
+		l.lost = h.mayHaveLost(l)
+		l.touch(dot.Seq, dot, false)
 		l.passed, l.leapt, l.shows = l.timer.deadline, c.leaptOver(l.timer), false
 	}
 	n.Sure = n.Sure && (n.unseen || len(n.Births()) == 0) // the others may have shown only as losers

@@ -35,9 +35,9 @@ func (h *Head) placeOf(a *Sibling) (*headLife, rank) {
 	return nil, rank{}
 }
 
-// rankOf is that of a cell against other types.
+// rankOf is that of a cell against other types. A hash is of no use in part, so its cells go by the birth of their life.
 func rankOf(l *headLife, birth rank, a *Sibling) rank {
-	if l.kind.ranksByBirth() {
+	if l.kind == TypeHash {
 		return birth.max(rank{stamp: a.in.pinned})
 	}
 	return a.rank()
@@ -59,7 +59,7 @@ func (h *Head) fateOf(a *Sibling) fate {
 		return dropped
 	}
 	own := rankOf(l, birth, a)
-	isBeaten := l.kind.ranksByBirth() && !h.stands(l, birth, a.in.pinned) || !l.kind.ranksByBirth() && own.compare(h.rivalTop(l.kind)) <= 0
+	isBeaten := l.kind == TypeHash && !h.stands(l, birth, a.in.pinned) || l.kind != TypeHash && own.compare(h.rivalTop(l.kind)) <= 0
 	for i := range h.removals {
 		r := &h.removals[i]
 		if r.takes(a, birth, own) {
@@ -68,12 +68,14 @@ func (h *Head) fateOf(a *Sibling) fate {
 		isBeaten = isBeaten || r.form == beatsLacked && r.lives.Has(birth.dot) && r.lacked.Has(a.Dot)
 	}
 	switch {
-	case !l.runs() && !l.lapsed():
-		return dormant
-	case isBeaten:
+	case isBeaten && l.keepsLosers():
 		return beaten
-	case !l.runs():
+	case l.lapsed():
 		return overrun
+	case l.runs() && !l.mayShow && h.isTaken(l): // a chore has written it, and no app's cell is left
+		return removed
+	case !l.mayShow:
+		return dormant
 	}
 	return rival
 }
@@ -223,7 +225,7 @@ func (h *Head) firstTakes(r *removal, a *Sibling) bool {
 // MayHaveLosers is false if only a row with several siblings can have a conflict.
 func (h *Head) MayHaveLosers() bool {
 	for i := range h.lives {
-		if l := &h.lives[i]; (l.runs() || l.lapsed()) && h.mayHaveLost(l) {
+		if l := &h.lives[i]; l.keepsLosers() && h.mayHaveLost(l) {
 			return true
 		}
 	}
@@ -231,7 +233,7 @@ func (h *Head) MayHaveLosers() bool {
 }
 
 func (h *Head) mayHaveLost(l *headLife) bool {
-	untaken := len(h.untaken(l)) > 0
+	untaken := !h.isTaken(l)
 	return untaken && l.lapsed() || slices.ContainsFunc(l.births, func(b rank) bool {
 		return untaken && (b.compare(h.rivalTop(l.kind)) <= 0 || l.kind == TypeHash && h.isDeleted(l, b.dot, 0)) ||
 			slices.ContainsFunc(h.removals, func(r removal) bool { return r.lives.Has(b.dot) && (r.form == beatsLacked || b.compare(r.under) < 0) })

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"slices"
 
 	"atoll/internal/data/wire"
 )
@@ -20,9 +21,12 @@ func readSpared(r *wire.Reader) Spared { return Spared{r.Int(), r.Bool()} }
 
 // Covers reports whether that holds for a key's value. first is the request's first entry, with the latest stamp that its host's clock can have given.
 func (s Spared) Covers(state State, first Write) bool {
-	last := state.winner()
+	last, exists := state.winner(), state.winner().exists()
+	if state.showsHead() {
+		last, exists = new(slices.MaxFunc(state.heads(), func(a, b Sibling) int { return a.rank().compare(b.rank()) })), true
+	}
 	ofRequest := last.Dot.Origin == first.Dot.Origin && last.Dot.Seq >= first.Dot.Seq
-	return last.exists() && !ofRequest && s.Since <= last.Stamp && last.Stamp <= first.Stamp && (s.OwnNodes || last.Writer != first.Writer)
+	return exists && !ofRequest && s.Since <= last.Stamp && last.Stamp <= first.Stamp && (s.OwnNodes || last.Writer != first.Writer)
 }
 
 // Displaced gives the value of s as a loser, if next has another base with another value. It shares no memory with s.

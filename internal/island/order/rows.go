@@ -167,7 +167,7 @@ func (s *sequencer) runOnRivals(st *step, o *opened) record.Result {
 	s.turns.stamp = max(stamp, row.Stamp(), o.edit.Born, o.head.LeastStamp(o.kind, dot))
 	result := s.run(st)
 	st.op.Several, s.turns.stamp, o.row = several, stamp, openRow{}
-	if written := s.pending.get(st.op.Key); written.WrittenAt(dot) && st.op.Kind.ChangesValue() {
+	if written := s.pending.get(st.op.Key); written.WrittenAt(dot) && st.op.Kind != record.Adopt {
 		o.step.op.Several = o.step.op.Several || several || o.changed
 		o.changed, o.event, o.stamp = true, o.head.Shown(o.kind, written).Event(), max(o.stamp, written.Stamp())
 		o.added = o.added || !o.event.Removes()

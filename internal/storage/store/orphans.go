@@ -127,7 +127,10 @@ func (s *Store) catchUnlisted(m *members, before *record.Head) {
 	}
 	for t := record.TypeHash; t < record.Types && before.MayHaveLosers(); t++ {
 		for name := range m.hidden[t].From("") {
-			s.catchHidden(record.AppendRowKey(nil, t, []byte(m.key), name), before, &m.head)
+			row := record.AppendRowKey(nil, t, []byte(m.key), name)
+			if s.catchHidden(row, before, &m.head); s.history.mayList(row) {
+				m.suspects.Add(row)
+			}
 		}
 	}
 }

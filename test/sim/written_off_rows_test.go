@@ -10,13 +10,13 @@ import (
 func TestAMemberThatWasWrittenOffIsNotErasedUnseen(t *testing.T) {
 	cases := []struct{ key, afterWriteOff, want string }{
 		{"emptied", "SREM old", "far"},
-		{"deleted", "DEL", "missing | far"},
+		{"deleted", "DEL", "far"},
 		{"replaced", "SET text", "text | far"},
 		{"emptied, and replaced", "SREM old; SET text", "text | far"},
 		{"emptied, and added to", "SREM old; SADD near", "far near"},
 		{"emptied, and retyped", "SREM old; HSET f 1", "f=1 | far"},
 		{"emptied twice", "SREM old; SADD near; SREM near", "far"},
-		{"expired", "EXPIRE 1", "missing | far"},
+		{"expired", "EXPIRE 1", "missing"}, // as if the merge had ended first
 	}
 	for name, bring := range map[string]func(b bench){
 		"link": func(b bench) { b.Do("{do: heal}"); b.awaitMerge() },

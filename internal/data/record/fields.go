@@ -37,8 +37,10 @@ func (c *Coder) appendDots(b []byte, dots []frontier.Dot) []byte {
 	return wire.AppendList(b, dots, func(d frontier.Dot, b []byte) []byte { return c.AppendDot(b, d) })
 }
 
-func (c *Coder) readDots(r *wire.Reader) []frontier.Dot {
-	dots := wire.ReadList(r, c.ReadDot)
+func (c *Coder) readDots(r *wire.Reader) (dots []frontier.Dot) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- { // wire.ReadList would move r to the heap
+		dots = append(dots, c.ReadDot(r))
+	}
 	if len(dots) == 0 || !slices.IsSortedFunc(dots, CompareDots) {
 		r.Fail()
 	}

@@ -11,16 +11,17 @@ import (
 
 // A HeadLife is a life of a collection, as the chore that drops it sees it.
 type HeadLife struct {
-	Births frontier.Frontier // these may name other records too
-	Runs   bool
-	Notice frontier.Dot // zero unless it shows nothing
+	Births  frontier.Frontier // these may name other records too
+	Records frontier.Frontier // that may have written its rows
+	Runs    bool
+	Notice  frontier.Dot // zero unless it shows nothing
 }
 
 // Lives lists all that h has yet to drop.
 func (h *Head) Lives() (lives []HeadLife) {
 	for i := range h.lives {
 		l := &h.lives[i]
-		lives = append(lives, HeadLife{l.nameSet(), l.runs(), l.notice})
+		lives = append(lives, HeadLife{l.nameSet(), l.records, l.runs(), l.notice})
 	}
 	for i := range h.removals {
 		if r := &h.removals[i]; !h.hasLifeIn(r.lives) {

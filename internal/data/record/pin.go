@@ -146,16 +146,17 @@ func (c *Coder) appendPins(b []byte, ps pins, stamp int64) []byte {
 	})
 }
 
-func (c *Coder) readPins(r *wire.Reader, stamp int64) pins {
-	return wire.ReadList(r, func(r *wire.Reader) pin {
+func (c *Coder) readPins(r *wire.Reader, stamp int64) (ps pins) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- { // as in readDots
 		of := c.readSigner(r, stamp)
 		p := pin{Claim: Claim{of.author, of.node, of.stamp}, kind: pinKind(r.Byte()), values: r.Int(), counted: r.Int()}
 		p.timer = timer{deadline: r.Int(), setting: uint16(r.Uint())}
 		if p.kind >= pinKinds || p.timer.deadline < 0 {
 			r.Fail()
 		}
-		return p
-	})
+		ps = append(ps, p)
+	}
+	return ps
 }
 
 func (d Digest) withPins(ps pins) Digest {

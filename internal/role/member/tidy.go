@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
@@ -20,8 +21,9 @@ type tidying struct {
 	lookAt time.Duration
 	tendAt time.Duration // likewise, for streams
 	lives  struct {
-		open, gained              int // requests; keys that have gained a deadline, which the drops must keep up with
-		lookAt, retryAt, mergedAt time.Duration
+		open, gained    int // requests; keys that have gained a deadline, which the drops must keep up with
+		lookAt, retryAt time.Duration
+		merged          frontier.Frontier // the records of other epochs that it held at the last retry
 	}
 }
 
@@ -88,8 +90,8 @@ func (n *Node) stepLives(now time.Duration) (next time.Duration) {
 	if now >= l.retryAt {
 		l.retryAt = now + expireEvery
 		x.Retry()
-		if mergedAt := max(n.followedAt, n.expiry.mergedAt); mergedAt != l.mergedAt {
-			l.mergedAt = mergedAt
+		if merged := n.replica.Held().Minus(n.elector.Following().Own()); !slices.Equal(merged, l.merged) {
+			l.merged = merged
 			x.Merged()
 		}
 	}

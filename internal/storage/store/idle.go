@@ -120,6 +120,8 @@ func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontie
 			needsWord = true
 		case hold != record.NotHeld:
 			waits[hold] = true
+		case !held.Covers(l.Records): // a node that was written off may yet bring those rows, and some may be conflicts
+			waits[record.HeldAway] = true
 		case m.mayOweConflicts():
 			waits[record.HeldHere] = true
 		default:

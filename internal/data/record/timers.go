@@ -94,6 +94,15 @@ func (ts timers) changed(births []frontier.Dot, op *Op, w Write) timers {
 	return next
 }
 
+// overruled is changed by a pin, under an origin that no log has.
+func (ts timers) overruled(births []frontier.Dot, by pin) timers {
+	given := Op{Delta: by.timer.deadline, setting: by.timer.setting}
+	if given.Delta != 0 {
+		given.Timing = At
+	}
+	return ts.changed(births, &given, Write{Dot: frontier.Dot{Origin: originNamed(2)}})
+}
+
 // longest is the timer that counts for some fused lives, or the zero timer if they have no deadline.
 func (ts timers) longest(births []frontier.Dot, pinned pins) (longest timer) {
 	for _, birth := range births {

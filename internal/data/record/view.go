@@ -77,7 +77,7 @@ func (s State) winner() *Sibling { return s.view().winner }
 // foldLives finds the cells that share a life, and whether that has ended.
 func (v *view) foldLives(headPins pins) {
 	v.lives = make([]lifeView, len(v.cells))
-	timed := slices.ContainsFunc(v.cells, func(c cell) bool { return c.Sibling.life != nil })
+	timed := len(headPins) > 0 || slices.ContainsFunc(v.cells, func(c cell) bool { return c.Sibling.life != nil })
 	for i := range v.cells {
 		c := &v.cells[i]
 		if c.life = &v.lives[i]; !timed {
@@ -91,10 +91,14 @@ func (v *view) foldLives(headPins pins) {
 			}
 		}
 	}
+	all := headPins
+	for i := range v.lives {
+		all = all.join(v.lives[i].pins)
+	}
 	for i := range v.lives {
 		if l := &v.lives[i]; len(l.births) > 0 {
+			v.retime(l, all)
 			l.timer = l.timers.longest(l.births, l.pins)
-			v.retime(l, headPins)
 			l.ended = v.hasEnded(l)
 		}
 	}
@@ -128,19 +132,16 @@ func (v *view) cellsOf(l *lifeView) func(yield func(*cell) bool) {
 	}
 }
 
-// retime gives a value in doubt the deadline that its app has since given the collection which that value replaces.
-// To beat it would leave nothing, since its write has taken the members.
-func (v *view) retime(l *lifeView, headPins pins) {
-	for _, p := range headPins {
+// retime gives a life that writes in doubt have begun the deadline that their app has since given the key.
+// That is for a count that adds to the app's own, and for a value that has taken the members of its collection.
+func (v *view) retime(l *lifeView, all pins) {
+	for _, p := range all {
+		inDoubt := p.kind == afterRetime
 		for c := range v.cellsOf(l) {
-			if p.kind == afterRetime && p.beats(c.signer()) {
-				given := Op{Delta: p.timer.deadline, setting: p.timer.setting}
-				if given.Delta != 0 {
-					given.Timing = At
-				}
-				l.timers, l.timer = l.timers.changed(l.births, &given, Write{Dot: frontier.Dot{Origin: originNamed(2)}}), p.timer
-				break
-			}
+			inDoubt = inDoubt && p.covers(c.signer())
+		}
+		if inDoubt {
+			l.timers = l.timers.overruled(l.births, p)
 		}
 	}
 }

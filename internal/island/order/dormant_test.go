@@ -3,9 +3,11 @@ package order
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -116,13 +118,21 @@ func countInWindows(windows int, before string) string {
 }
 
 func TestALimiterDoesNotGrowWithItsWindows(t *testing.T) {
-	for _, start := range []string{"", "a parts; "} {
+	for name, gone := range map[string]func(x *tale) record.Gone{
+		"all are here": func(x *tale) record.Gone { return x.sites["a"].Gone },
+		"a node has left with its first window": func(x *tale) record.Gone {
+			told := x.sites["a"].held
+			return func(births []frontier.Dot, _ frontier.Dot) bool { return !slices.ContainsFunc(births, told.Has) }
+		},
+	} {
 		size := func(windows int) int {
-			x, _ := tell(strings.Split(start+"a add string; "+countInWindows(windows, "")+"a reads", ";"))
+			x, _ := tell([]string{"a add string"})
+			x.sites["a"].Gone = gone(x)
+			x.goOn(countInWindows(windows, "b meets a; c meets a; a meets b; a meets c; ") + "a reads")
 			return x.sites["a"].store.State(mergedKey).Size()
 		}
-		if few, many := size(2), size(40); many != few {
-			t.Errorf("after %q it grows from %d bytes to %d", start, few, many)
+		if few, many := size(4), size(40); many != few {
+			t.Errorf("while %s, it grows from %d bytes to %d", name, few, many)
 		}
 	}
 }
@@ -136,20 +146,14 @@ func keepsAnIncrementAmongPartings(before, after int) bool {
 }
 
 func TestARenewedCountOutlastsOtherPartings(t *testing.T) {
-	for _, n := range [][2]int{{15, 30}, {30, 15}} {
+	for _, n := range [][2]int{{15, 30}, {30, 15}, {16, 16}, {25, 25}} {
 		if !keepsAnIncrementAmongPartings(n[0], n[1]) {
 			t.Errorf("an increment is lost between %v partings", n)
 		}
 	}
 }
 
-func TestOpenARenewedCountLacksIncrementsAfterDozensOfPartings(t *testing.T) {
-	if keepsAnIncrementAmongPartings(16, 16) {
-		t.Errorf("it has the increment: %s", ifMended)
-	}
-}
-
-// Both sides run the ID, and one of the runs is dormant until the merge.
+// Both sides run the ID, and one of the runs has expired until the merge.
 func TestAnIDCountsOnceInARenewedCount(t *testing.T) {
 	for name, count := range map[string]func(int64) []record.Op{
 		"field":  countField,
@@ -210,10 +214,11 @@ func TestNoCountWakesWithoutARenewal(t *testing.T) {
 }
 
 // Site c takes over from a between the expiry and the new count.
-func TestOpenAnIdleRenewedCounterLosesToANewHostsCount(t *testing.T) {
+func TestAnIdleRenewedCounterAddsToANewHostsCount(t *testing.T) {
 	const story = "a put string; a EXPIRE 99; a waits 9; a settles; b PERSIST; a waits 99; a reads; c meets a; c parts; c add string; c meets b"
 	x, problem := tell(strings.Split(story, ";"))
-	if shown, _ := x.sites["c"].shown(); problem != "" || shown != 2 || x.sites["c"].listed != 1 {
-		t.Errorf("it shows %d and lists %d; %s: if it shows 3, %s", shown, x.sites["c"].listed, problem, ifMended)
+	if shown, _ := x.sites["c"].shown(); problem != "" || shown != 1+2 || x.sites["c"].listed != 0 {
+		t.Errorf("it shows %d and lists %d; %s", shown, x.sites["c"].listed, problem)
 	}
 }
+

@@ -18,7 +18,7 @@ func TestAnUncertainValueEndsNoLaterCount(t *testing.T) {
 		{"", "ATOLL.EXEC 3 SET k 0 3 EXPIRE k 2", never, "map[k:5]"},
 		{"", "EVAL redis.call('SET',KEYS[1],0,'EX',2) 1 k", never, "map[k:5]"},
 		{"", "HSET k a 1", never, "map[k:5]"},
-		{"HSET k a 1; DEL k", "SADD k a", "SADD k b", "map[k:5]"},
+		{"HSET k a 1; DEL k", "SADD k a", never, "map[k:5]"},
 		{"SET k 1; DEL k", "XADD k 1-* f a", never, "map[k:5]"},
 		// All else merges as it would with no pin.
 		{"SET k 40", "SET k 100 EX 500", never, "map[k:105 k ends:151]"},
@@ -29,6 +29,7 @@ func TestAnUncertainValueEndsNoLaterCount(t *testing.T) {
 		{"SET k 40", "SET k text EX 500", never, "map[k:45]"},
 		{"SET k 40", "HSET k a 1", "INCR k", "map[k:46]"},
 		{"SET k 40", "EVAL redis.call('SET',KEYS[1],100) 1 k", never, "map[k:105]"},
+		{"HSET k a 1; DEL k", "SADD k a", "SADD k b", `map[k set "a":"" 1 k set "b":"" 1]`},
 		{"", never, "INCR k", "map[k:6]"},
 		{"", never, "HSET k a 1", `map[k hash "a":"1" 1]`},
 	} {

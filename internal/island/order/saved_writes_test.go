@@ -71,6 +71,12 @@ func tell(steps []string) (_ *tale, problem string) {
 	return x, problem
 }
 
+func (x *tale) goOn(story string) {
+	for step := range strings.SplitSeq(story, ";") {
+		x.run(strings.Fields(step))
+	}
+}
+
 func (x *tale) run(words []string) {
 	s, last := x.sites[words[0]], words[len(words)-1]
 	number, _ := strconv.ParseInt(last, 10, 64)

@@ -208,9 +208,7 @@ func TestANewCountDoesNotEndWithAnOldOneThatAMeetingShowsInPassing(t *testing.T)
 		b.do(countKey(1000), expireSoon)
 		a.meet(b)
 		b.do(endKey)
-		if a.do(op); !a.postponed() {
-			t.Errorf("an op of kind %d does not wait", op.Kind)
-		}
+		a.do(op)
 		a.meet(b)
 		if a.do(op); a.postponed() || a.text(mergedKey) != "20" {
 			t.Errorf("after an op of kind %d the count is %q, not 20", op.Kind, a.text(mergedKey))
@@ -218,9 +216,9 @@ func TestANewCountDoesNotEndWithAnOldOneThatAMeetingShowsInPassing(t *testing.T)
 	}
 }
 
-// Site a's new count has no deadline. A merge that brings b's deadline without its end gives that to the sum.
-func TestANewCountThatEndsWithAnOldOneAfterACutMergeIsAConflict(t *testing.T) {
-	for cut, want := range map[bool][2]string{false: {"20", ""}, true: {"", "1021"}} {
+// Site a's new count has no deadline. A merge brings b's deadline without its end.
+func TestANewCountDoesNotEndWithAnOldOneAfterACutMerge(t *testing.T) {
+	for _, cut := range []bool{false, true} {
 		a, b, _ := threeIslands(t)
 		a.do(countKey(1))
 		b.meet(a)
@@ -231,8 +229,8 @@ func TestANewCountThatEndsWithAnOldOneAfterACutMergeIsAConflict(t *testing.T) {
 		}
 		b.do(endKey)
 		a.do(endKey)
-		if a.meet(b); a.text(mergedKey) != want[0] || a.losers(0) != want[1] {
-			t.Errorf("cut %v: the count is %q beside %q, want %q", cut, a.text(mergedKey), a.losers(0), want)
+		if a.meet(b); a.text(mergedKey) != "20" || a.losers(0) != "" {
+			t.Errorf("cut %v: the count is %q beside %q", cut, a.text(mergedKey), a.losers(0))
 		}
 	}
 }

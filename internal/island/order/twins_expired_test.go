@@ -103,3 +103,29 @@ func TestACountThatBeginsAgainIsAddedToOneThatWentOn(t *testing.T) {
 		}
 	}
 }
+
+func (s *site) raiseFloor() {
+	s.do(s.store.Floor().Next(s.held, *s.stamp).Op())
+	s.store.Holds(s.held)
+}
+
+func TestAnIDCountsOnceAfterAnExpiredCountUnderALaterFloor(t *testing.T) {
+	for _, floorIsAhead := range []bool{false, true} {
+		a, b, _ := threeIslands(t)
+		for range 3 {
+			a.raiseFloor()
+		}
+		b.meet(a)
+		if b.store.Holds(b.held); floorIsAhead {
+			a.raiseFloor()
+		}
+		b.once(countKey(1))
+		a.do(countKey(4), expireSoon)
+		a.do(endKey)
+		a.once(countKey(1))
+		a.meet(b)
+		if a.correct(); a.text(mergedKey) != "1" {
+			t.Errorf("floor ahead %v: the total is %q, not 1", floorIsAhead, a.text(mergedKey))
+		}
+	}
+}

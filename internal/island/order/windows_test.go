@@ -17,8 +17,8 @@ func TestCountsThatBeganAfterDifferentDeadlinesAddUp(t *testing.T) {
 		shown, listed writeSet
 	}{
 		{"both run", short("a") + short("b") + long("a") + long("b"), 4 + 8, 0},
-		{"the greater era has ended", short("a") + short("b") + long("a") + short("b"), 4, 0},
-		{"the lesser era has ended", short("a") + short("b") + long("b") + short("a"), 4, 0},
+		{"the later count has ended", short("a") + short("b") + long("a") + short("b"), 4, 0},
+		{"the earlier count has ended", short("a") + short("b") + long("b") + short("a"), 4, 0},
 		{"one is in its first window", long("a") + short("b") + long("b"), 1 + 4, 0},
 		{"a third site counts on", short("a") + short("b") + long("a") + long("b") + "c meets a; a meets b; a add string; c add string; a meets c; ", 4 + 8 + 16 + 32, 0},
 		{"the sum ends", short("a") + short("b") + long("a") + long("b") + "b meets a; " + short("b") + long("b"), 32, 0},
@@ -39,16 +39,19 @@ func TestCountsThatBeganAfterDifferentDeadlinesAddUp(t *testing.T) {
 
 func TestOnlyARenewalThatNoEndHasSeenKeepsACounter(t *testing.T) {
 	const persisted = "a put string; a EXPIRE 9; b meets a; b PERSIST; "
+	const renewedBriefly = "a put string; a EXPIRE 9; a EXPIRE 9; b meets a; b EXPIRE 99; a waits 9; a add string; a EXPIRE 999"
 	for _, c := range []struct {
 		name, steps   string
 		shown, listed writeSet
 		timed         bool
 	}{
 		{"PERSIST beats the new count's deadline", persisted + "a waits 9; a add string; a EXPIRE 999", 1 + 2, 0, false},
-		{"the new count's deadline is the later", "a put string; a EXPIRE 9; a EXPIRE 9; b meets a; b EXPIRE 99; a waits 9; a add string; a EXPIRE 999", 1 + 2, 0, true},
-		{"a deadline has replaced the PERSIST", persisted + "a meets b; b add string; a EXPIRE 1; a add string", 4, 1 + 2, false},
-		{"a third site's renewal has run out there", "a add string; b meets a; c meets a; b add string; a EXPIRE 3; c EXPIRE 15; a waits 9; a add string; c waits 20; c reads; b meets c", 4, 1 + 2, false},
-		{"the sum has ended", persisted + "a waits 9; a add string; a meets b; b add string; a EXPIRE 1; a add string", 8, 1 + 4, false},
+		{"each keeps its own deadline", renewedBriefly, 2, 0, true},
+		{"until a write fuses them", renewedBriefly + "; a meets b; a add string", 1 + 2 + 4, 0, true},
+		{"a deadline has replaced the PERSIST", persisted + "a meets b; b add string; a EXPIRE 1; a add string", 4, 0, false},
+		{"and the other side has counted past that", persisted + "a meets b; a EXPIRE 1; b add string; a add string", 4, 1 + 2, false},
+		{"a third site's renewal has run out there", "a add string; b meets a; c meets a; b add string; a EXPIRE 3; c EXPIRE 15; a waits 9; a add string; c waits 20; c reads; b meets c", 4, 0, false},
+		{"the sum has ended", persisted + "a waits 9; a add string; a meets b; b add string; a EXPIRE 1; a add string", 8, 0, false},
 	} {
 		x, problem := tell(strings.Split(c.steps+"; a meets b; a waits 200; a reads", ";"))
 		a := x.sites["a"]
@@ -75,6 +78,18 @@ func TestEveryIncrementOfALimiterIsAccountedFor(t *testing.T) {
 		for _, steps := range tales {
 			if steps, problem := shortest(append(steps, "a meets b", "a meets c", "a reads"), tell); problem != "" {
 				t.Fatalf("%s, after %s", problem, strings.Join(steps, "; "))
+			}
+		}
+	}
+}
+
+func TestACountThatHasExpiredAddsNothingToTheOtherSidesNext(t *testing.T) {
+	for _, before := range []string{"", "a add string; a EXPIRE 3; b meets a; a waits 9; "} {
+		for _, logged := range []string{"", "b reads; "} {
+			story := before + "b add string; b EXPIRE 3; b waits 9; " + logged + "a add string; a EXPIRE 999; a meets b; a reads"
+			x, problem := tell(strings.Split(story, ";"))
+			if shown, _ := x.sites["a"].shown(); problem != "" || shown != 1<<(len(x.writes)-1) || x.sites["a"].listed != 0 {
+				t.Errorf("after %s, it shows %d and lists %d; %s", story, shown, x.sites["a"].listed, problem)
 			}
 		}
 	}

@@ -221,4 +221,3 @@ func TestAnIdleRenewedCounterAddsToANewHostsCount(t *testing.T) {
 		t.Errorf("it shows %d and lists %d; %s", shown, x.sites["c"].listed, problem)
 	}
 }
-

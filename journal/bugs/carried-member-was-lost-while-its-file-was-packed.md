@@ -17,3 +17,5 @@
 **Left.** A maker gives up after three packings that each lose their host, and then has only the two words. `TestOpenAFileThatLosesItsHostInEveryPackingLosesARenewal` shows a renewed value lost so, on one of its two seeds. With a host killed every 2 to 3.5 s, 12 of 24 simulated runs lost one. No fix was tried.
 
 The rows have no bound while a site is away. With 60 members that expired every 40 ms, each file added 0.6 MB, and after six one renewed field had 273 conflicts. A cap would drop the value that a file has. A word that packing is over would shorten the 5 s, but must tell several makers apart. Neither was built.
+
+**Since mended by lives.** Shelves and the word are gone. An expired member stays in its row until nobody can renew its life, and packing a file counts as [a meeting with every node](../decisions/when-a-life-may-go.md). That needs no host, so losing one changes nothing. The open test is now `TestAFileWhoseMakerKeepsLosingItsHostLosesNoRenewal`, which fails on the old code.

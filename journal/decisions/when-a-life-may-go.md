@@ -1,0 +1,60 @@
+# When a life may go
+
+**Problem.** A life that has expired must keep its counts and members, since another island may have renewed it. A rate limit begins a life in every window, so they cannot all stay. And the floor cannot say when one may go, since its rounds stop while any node is away, which can be for months.
+
+The old code guessed by *partings*: it kept one expired value for each time that a node had left, and at most 32. That lost increments after many splits, and lost a carried member if the file's maker kept losing its host.
+
+**The rule** is the model's (`test/lives`). A life that shows nothing gets a notice. It goes once each node either was never told of its birth, or has been heard with that notice. Both halves are needed. With only the second, a dead node holds every life. With only the first, so do two nodes that are never here together.
+
+## How to know what a node was told
+
+| Option | Verdict |
+|---|---|
+| As in the model: each node keeps `told` and `heard` for each peer, and roll calls pass them on | Not built. An island is one node there. With 400, each answer would carry 800 frontiers. And a cache or a relay passes on records that it never holds, so it cannot say what it has told. |
+| A time in place of a frontier | Not built. A clock that is ahead would make a birth look later than the meeting, and lose a count. |
+| Keep nothing on disk, and let a node that has restarted say that it may have met anyone | Not built. Each restart would hold one more life of each busy key, for as long as a node is dead. |
+| Nodes report only *that* they have met, and the host logs what follows | Chosen. |
+
+So the log has the opposite of `told`. A host *claims* that an absent node gets nothing more of its log. A node that may have met a claimed one reports a *meeting*, and is not heard until it has. A meeting voids every claim that was made without word of it, in any island. The notes are a semilattice, and travel as the floor does, so parcels, checkpoints and carried files needed no new code. With no note, anyone may have anything, which is right for a folder of an earlier release.
+
+My first sketch had the host raise `told` to what it held at a report. That is wrong for a relay, which may have passed on another island's births that this host lacks. Hence the voiding by causal order.
+
+**What is on disk.** A node saves only the absent nodes that it has vouched for. After a restart it doubts all others, and reports that once. A new link waits for the disk only if its peer is on that list, so at a heal, and never in a failover. Saving the peers that it *has* met would have delayed each first link.
+
+**A file** may reach any node, so packing one is a meeting with all. It needs no host, which removes the word that a maker had to keep sending.
+
+**A write-off** is one too. The node that nobody waits for any more may have told others.
+
+## What failed
+
+1. *Reports can wait until a life does.* They came with the first roll call, after the first expiry, and voided the claim for all that had begun since the node left. With keys that last an hour, that is an hour's worth. The host now calls until all have vouched for a new claim.
+2. *A life may go once its writers are heard or written off.* A split cut a merge short, the far site was written off, and a `SET` beat its set. The life went. When the site came back after all, its members had no life, and vanished with no conflict. A life now stays while the store lacks any of its records.
+3. *Look at every idle life in each round,* as the old chore did at hidden rows. On paper a million expired keys behind a dead node cost that for ever. Keys and rows are now filed by what they wait for.
+
+## Checks
+
+`TestNoLifeGoesThatANodeCanBringBack` runs the real notes, contacts and rule on four keepers and two caches, with links, crashes, wiped disks, files, and any keeper as host. It found no fault in 3,000 histories of 300 steps, and catches both planted ones: no reports, and files that are no meeting. It has no failed disk, rollback or write-off.
+
+`TestACountOutlastsItsExpiryIfAVisitorHasTakenItToAnAbsentSite` has a keeper lose power just as it has passed a count on. If the link does not wait for the disk, the total is 3,001 in place of 3,021.
+
+## Cost
+
+`TestALimitersKeyStaysSmall` runs 240 windows of 0.5 s on five simulated nodes. These are the most bytes on a keeper, on the worse of two seeds. The second half of each run had the same as the first.
+
+| Nodes | A string | A hash with its field |
+|---|---|---|
+| All here | 93 | 162 |
+| One dead | 245 | 530 |
+| One dead, and one that restarts every 6 s | 565 | 978 |
+| One dead, and two that are cut off in turn | 485 | 978 |
+
+The last two are the wait for the note of what was heard, and for the pause in rounds after each merge.
+
+While anything expires, a roll call goes round every 0.25 s plus 5 ms for each node. In a split it lists the absent nodes by name. A collection that expires takes one more record, for its drop. A heal's first link with each node waits for one write of the meta file. None of this was timed on 400 nodes.
+
+## Left
+
+- Each carried file, write-off and new folder holds one or two more lives of each busy key, until the absent node is back or written off. For a file that cannot be helped, since it may reach that node.
+- A node vouches wrongly if it meets a claimed node, and then, before it has reported that, is rolled back by a snapshot, or crashes with a failed disk. If no other node saw that meeting, and the absent node renews the life, the counts that had expired here are lost. Waiting for a failed disk would keep the node out of its island.
+- A cache is heard without holding the notice. It can still carry an older state to another island, whose host then finds that overdue, unless its clock is behind.
+- If a record that a note of what was heard rests on is lost for good, such notes are of no more use. Lives then wait for their nodes to answer one host.

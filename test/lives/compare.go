@@ -23,6 +23,8 @@ type Product interface {
 	ChangeHost(at int)
 	RunChores(at, now int)
 	Read(at, now int) Answer
+	// Claims adds up the amounts that began the lives which an island takes to have members. It changes nothing.
+	Claims(at int) int64
 }
 
 // An Answer is what apps get of the key. Each write's amount is one bit, so a value names its writes.
@@ -75,7 +77,29 @@ func compare(p Product, many int, steps []step, eager, readsAlways bool) string 
 	return ""
 }
 
+// claim lets those of the product's claims stand that may be true: the life runs, and an add to it is known and has not come.
+func (c *comparison) claim(at, now int) {
+	k, claims := &c.knows[at], c.product.Claims(at)
+	k.claimed = 0
+	for id, amount := range c.amounts {
+		if claims&amount == 0 {
+			continue
+		}
+		lives, deadline, _ := c.fate(*k, id)
+		if deadline > now && c.facts(k.head&^k.whole, func(f *fact) bool { return f.do <= add && f.lives&lives != 0 }) != 0 {
+			k.claimed |= 1 << id
+		}
+	}
+	c.isles[at].claimed = k.claimed
+}
+
+func (c *comparison) unclaim(at int) { c.knows[at].claimed, c.isles[at].claimed = 0, 0 }
+
 func (c *comparison) take(s step) string {
+	defer c.unclaim(s.at)
+	if s.is == cmd {
+		c.claim(s.at, c.now+1)
+	}
 	if s.is == cmd && s.do == expire && s.ttl == forever && c.isles[s.at].look(c.now+1).deadline == forever {
 		return "" // as in Redis, that PERSIST is no write
 	}
@@ -148,7 +172,10 @@ func (c *comparison) sum(writes set) (total int64) {
 
 // read holds the product to the oracle, as check does the design.
 func (c *comparison) read(at int) string {
-	got, oracle := c.product.Read(at, c.now), c.oracle(c.knows[at])
+	got := c.product.Read(at, c.now)
+	c.claim(at, c.now)
+	oracle := c.oracle(c.knows[at])
+	c.unclaim(at)
 	want := Answer{Deadline: oracle.deadline % forever}
 	for row, value := range oracle.value {
 		want.Values[row] = c.sum(value)

@@ -97,6 +97,7 @@ type island struct {
 	history     []set
 	held        vv
 	log         int16
+	claimed     set  // see known
 	told, heard []vv // for each other island: the most that it may have; what it held when we last had all its writes
 }
 
@@ -199,6 +200,11 @@ func (k *island) look(now int) (v detail) {
 			if v.value[r] != 0 && slices.ContainsFunc(v.rivals[r], func(s *sib) bool { return s.lives&c.lives != 0 }) {
 				v.shown, v.typ, v.deadline = v.shown|c.lives, c.typ, max(v.deadline, c.deadline())
 			}
+		}
+	}
+	for _, c := range v.lives {
+		if c.lives&k.claimed != 0 {
+			v.shown, v.typ, v.deadline = v.shown|c.lives, c.typ, max(v.deadline, c.deadline())
 		}
 	}
 	return v

@@ -103,13 +103,16 @@ func (w *world) do(s step) string {
 			if f.clears { // it replaces every string write that its island has, expired or not
 				took |= w.facts(kn.head, func(f *fact) bool { return f.row == 0 })
 			}
-			w.note(s.at, f, took)
+			if w.note(s.at, f, took); s.do != expire {
+				k.claimed = 0
+			}
 		}
 		if v, shown, still := w.seen(s.at); listed&^still&^shown != 0 {
 			return "a command has unlisted a conflict"
 		} else if v.view != want {
 			return fmt.Sprintf("the command left %v, and Redis %v", v.view, want)
 		}
+		k.claimed, kn.claimed = 0, 0
 	case merge, cut:
 		_, theirs, _ := w.seen(s.from)
 		mine, other := *kn, w.knows[s.from]

@@ -6,6 +6,9 @@ package lives
 type known struct {
 	whole, head set // commands that came by whole merges; those whose effect on the key as such is known
 	row         [rows]set
+	// claimed has lives that count as shown, though their members are still to come. An app may have seen the key exist before
+	// its merge was cut, so a product may keep to that. It says which lives those are; see comparison.claim.
+	claimed set
 }
 type fact struct {
 	command
@@ -108,6 +111,10 @@ func (w *world) oracle(k known) (a answer) {
 			a.shown, a.typ, a.deadline = a.shown|lives, typ, max(a.deadline, deadline)
 		}
 	}
+	for _, i := range each(k.claimed) {
+		lives, deadline, _ := w.fate(k, i)
+		a.shown, a.typ, a.deadline = a.shown|lives, w.log[i].typ, max(a.deadline, deadline)
+	}
 	return a
 }
 func rival(tops [4]int, typ int) int {
@@ -177,7 +184,7 @@ func (w *world) record(k known, c command) *fact {
 }
 
 func plain(p view, c command, me set, now int) view {
-	exists := p.value != [rows]set{} && p.deadline > now
+	exists, had := p.deadline > now, p.value[c.row] != 0
 	if !exists || c.do == del || c.do == put && c.row == 0 {
 		if p = (view{}); c.do >= rem {
 			return p
@@ -189,7 +196,7 @@ func plain(p view, c command, me set, now int) view {
 	} else if p.typ == typeOf[c.row] {
 		p.value[c.row] = [3]set{me, p.value[c.row] + me, 0}[c.do]
 	}
-	if p.value == [rows]set{} {
+	if p.value == [rows]set{} && c.do == rem && had {
 		return view{}
 	}
 	return p

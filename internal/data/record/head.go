@@ -162,6 +162,11 @@ func (h *Head) Births() (births []frontier.Dot) {
 	return births
 }
 
+// BirthsWithin is Births for the lives to which some records may have added.
+func (h *Head) BirthsWithin(records frontier.Frontier) []frontier.Dot {
+	return slices.DeleteFunc(h.Births(), func(birth frontier.Dot) bool { return len(h.lifeOf(birth).adds().Intersect(records)) == 0 })
+}
+
 // Candidates counts the lives that may have a member, as far as h can tell without the rows.
 func (h *Head) Candidates() (n int) {
 	for i := range h.lives {

@@ -87,7 +87,6 @@ const (
 	lifeIsPinned
 	lifeHasNotice
 	lifeHasIdle
-	lifeHasLost
 	lifeAdopts
 	lifeUnknown
 )
@@ -194,7 +193,7 @@ func (c headCoder) readTops(r *wire.Reader, f *facts) {
 func (c headCoder) appendLife(b []byte, l *headLife) []byte {
 	b = wire.AppendUint(append(b, byte(l.kind)), flag(l.shows, lifeShows)|flag(l.leapt, lifeLeapt)|flag(len(l.timers) > 0, lifeHasTimers)|
 		flag(l.passed != 0, lifeHasPassed)|flag(l.pinned != 0, lifeIsPinned)|flag(l.noticed(), lifeHasNotice)|
-		flag(len(l.idle) > 0, lifeHasIdle)|flag(l.lost, lifeHasLost)|flag(len(l.adopts) > 0, lifeAdopts))
+		flag(len(l.idle) > 0, lifeHasIdle)|flag(len(l.adopts) > 0, lifeAdopts))
 	b = wire.AppendUint(b, uint64(len(l.births)))
 	for _, birth := range l.births {
 		b = c.appendRank(b, birth)
@@ -223,7 +222,7 @@ func (c headCoder) appendLife(b []byte, l *headLife) []byte {
 func (c headCoder) readLife(r *wire.Reader) (l headLife) {
 	l.kind = Type(r.Byte())
 	flags := r.Uint()
-	l.shows, l.leapt, l.lost = flags&lifeShows != 0, flags&lifeLeapt != 0, flags&lifeHasLost != 0
+	l.shows, l.leapt = flags&lifeShows != 0, flags&lifeLeapt != 0
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		l.births = append(l.births, c.readRank(r))
 	}

@@ -21,7 +21,6 @@ type headLife struct {
 
 	passed int64 // a host has found that this deadline has come
 	leapt  bool  // but perhaps only by a clock's leap
-	lost   bool  // some of its cells may have been beaten by then. They stay conflicts
 
 	// These two say something of the writer's rows. No row is judged by them.
 	shows  bool
@@ -94,7 +93,7 @@ func (l *headLife) noticed() bool { return l.notice != frontier.Dot{} }
 func (l *headLife) lapsed() bool { return !l.runs() && (l.leapt || l.wrote >= l.timer.deadline) }
 
 // keepsLosers reports whether the beaten cells of l are conflicts. If it had ended before, they had no value to lose.
-func (l *headLife) keepsLosers() bool { return l.runs() || l.lapsed() || l.lost }
+func (l *headLife) keepsLosers() bool { return l.runs() || l.lapsed() }
 
 func (l *headLife) showsBy(births []frontier.Dot) bool {
 	return l.mayShow && slices.ContainsFunc(births, l.has)
@@ -144,7 +143,7 @@ func (l *headLife) fuse(other *headLife) {
 	l.births = slices.Compact(sortedTogether(l.births, other.births, byDot))
 	adds := l.adds().Union(other.adds())
 	l.records, l.adopts, l.timers = l.records.Union(other.records), l.adopts.Union(other.adopts), l.timers.join(other.timers)
-	l.idle, l.lost = l.records.Minus(adds), l.lost || other.lost
+	l.idle = l.records.Minus(adds)
 	l.latest, l.pinned, l.wrote = l.latest.max(other.latest), max(l.pinned, other.pinned), max(l.wrote, other.wrote)
 	if other.passed >= l.passed {
 		l.passed, l.leapt = other.passed, other.leapt && (l.leapt || other.passed > l.passed)

@@ -320,7 +320,6 @@ func (h *Head) Ended(s State, c Clock, dot frontier.Dot) State {
 		if l.shows {
 			n.unseen, n.event = false, WasExpired
 		}
-		l.lost = h.mayHaveLost(l)
 		l.touch(dot.Seq, dot, false)
 		l.passed, l.leapt, l.shows = l.timer.deadline, c.leaptOver(l.timer), false
 	}

@@ -77,5 +77,5 @@ func (h *Head) Terms(birth frontier.Dot) Digest {
 	if l == nil {
 		return 0
 	}
-	return h.terms(l, *l.birth(birth)).With(flag(l.runs(), 1) | flag(l.lapsed(), 2) | flag(l.keepsLosers(), 4))
+	return h.terms(l, *l.birth(birth)).With(flag(l.runs(), 1) | flag(l.lapsed(), 2))
 }

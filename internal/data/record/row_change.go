@@ -83,7 +83,7 @@ func (h *Head) allTerms() (d Digest) {
 	for i := range h.lives {
 		l := &h.lives[i]
 		for _, b := range l.births {
-			d += h.terms(l, b).With(uint64(b.dot.Origin)).With(b.dot.Seq).With(flag(l.runs(), 1) | flag(l.lapsed(), 2) | flag(l.keepsLosers(), 4))
+			d += h.terms(l, b).With(uint64(b.dot.Origin)).With(b.dot.Seq).With(flag(l.runs(), 1) | flag(l.lapsed(), 2))
 		}
 	}
 	return d

@@ -134,7 +134,7 @@ func (h *Head) Lacks(row State) bool {
 type Judgement struct {
 	Value []byte
 	Shows bool
-	Lives []frontier.Dot // the births of its rivals, if it shows
+	Lives []frontier.Dot // the births of its rivals, even if a tomb beats them
 	Hides bool           // it has other cells
 	Done  bool           // some of which a Tidy would remove
 	Waits []frontier.Dot // the births of those that can come back
@@ -152,7 +152,7 @@ func (h *Head) Judge(t Type, row State, births []frontier.Dot) (v Judgement) {
 		case f == dormant, f == overrun:
 			_, birth := h.placeOf(a)
 			v.Hides, v.Waits = true, append(v.Waits, birth.dot)
-		case f == rival && v.Shows && a.exists():
+		case f == rival && a.exists():
 			birth := a.in.birth
 			if a.in == (membership{}) {
 				_, adopted := h.placeOf(a)
@@ -172,7 +172,7 @@ func (h *Head) HasDeleted(row State) bool {
 }
 
 // Lost lists the hidden writes of a row that belong in its history: those that are beaten
-// or overrun, and those that were conflicts already when their life was deleted or ended.
+// or overrun, and those that were conflicts already when their life was deleted. A store keeps those that an end takes off this list.
 func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	for i := range row.siblings {
 		if a := &row.siblings[i]; h.fateOf(a) == beaten || h.fateOf(a) == overrun {
@@ -181,15 +181,7 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	}
 	for i := 0; len(row.siblings) > 1 && i < len(h.removals); i++ {
 		r := &h.removals[i]
-		lost = append(lost, h.lostAmong(t, row, r.held, func(a *Sibling) bool { return h.firstTakes(r, a) })...)
-	}
-	for i := 0; len(row.siblings) > 1 && i < len(h.lives); i++ {
-		if l := &h.lives[i]; !l.runs() {
-			lost = append(lost, h.lostAmong(t, row, l.records, func(a *Sibling) bool {
-				own, _ := h.placeOf(a)
-				return own == l && h.fateOf(a) == dormant
-			})...)
-		}
+		lost = append(lost, h.lostUnder(r, t, row)...)
 	}
 	slices.SortFunc(lost, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
 	lost = slices.CompactFunc(lost, func(a, b Sibling) bool { return a.Dot == b.Dot })
@@ -199,10 +191,10 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	return lost
 }
 
-// lostAmong gives the losers among some cells of a row that were hidden together, and its tombs from some records.
-func (h *Head) lostAmong(t Type, row State, tombs frontier.Frontier, hidden func(*Sibling) bool) []Sibling {
+// lostUnder gives the losers among the cells that a removal has taken, and the tombs that it had.
+func (h *Head) lostUnder(r *removal, t Type, row State) []Sibling {
 	rivals := row.only(func(a *Sibling) bool {
-		return a.role() == isString && (a.exists() && hidden(a) || !a.exists() && tombs.Has(a.Dot))
+		return a.role() == isString && (a.exists() && h.firstTakes(r, a) || !a.exists() && r.held.Has(a.Dot))
 	})
 	if !slices.ContainsFunc(rivals.siblings, func(a Sibling) bool { return a.exists() }) {
 		return nil
@@ -246,7 +238,7 @@ func (h *Head) Unaged(t Type, row State, horizon Horizon) State {
 		return row
 	}
 	row.siblings = slices.Clone(row.siblings)
-	for _, f := range []fate{rival, removed, dormant} {
+	for _, f := range []fate{rival, removed} {
 		for _, a := range h.having(row, f).Without(horizon).siblings {
 			if a.base.aged {
 				row.siblings[slices.IndexFunc(row.siblings, a.Is)] = a

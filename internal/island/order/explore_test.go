@@ -41,6 +41,7 @@ type islands struct {
 	sites   []*site
 	stamp   int64
 	origins frontier.Origin
+	births  map[frontier.Dot]int64 // the amount that began each life of a collection
 	// told[a][b] is the most that b may have, as far as a knows. heard[a][b] is what b held when a last had all its writes.
 	told, heard [][]frontier.Frontier
 }
@@ -61,7 +62,7 @@ func modelKey(row int) []byte {
 }
 
 func newIslands(n int) lives.Product {
-	x := &islands{sites: make([]*site, n)}
+	x := &islands{sites: make([]*site, n), births: map[frontier.Dot]int64{}}
 	for at := range n {
 		x.told, x.heard = append(x.told, make([]frontier.Frontier, n)), append(x.heard, make([]frontier.Frontier, n))
 		x.ChangeHost(at)
@@ -128,6 +129,18 @@ func (x *islands) writeRow(at, row, now, deadline int, op record.Op) {
 	}
 	op.Key = modelKey(row)
 	x.do(at, now, open, op)
+	for _, birth := range new(x.sites[at].store.State(mergedKey).Head()).Births() {
+		if x.births[birth] == 0 {
+			x.births[birth] = max(op.Delta, amountIn(string(op.Value)))
+		}
+	}
+}
+
+func (x *islands) Claims(at int) (amounts int64) {
+	for _, birth := range new(x.sites[at].store.State(mergedKey).Head()).Births() {
+		amounts |= x.births[birth]
+	}
+	return amounts
 }
 
 func (x *islands) Put(at, row int, amount int64, now, deadline int) {

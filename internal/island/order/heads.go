@@ -52,8 +52,8 @@ func (s *sequencer) withMembers(st *step, state record.State) record.State {
 	return state
 }
 
-// byRows is a head that shows the lives which have a member here. In a merge, those that may yet get one count too.
-// So they do for a chore in a split, since its word will go to the island that has their rows.
+// byRows is a head that shows the lives which have a member here. It also keeps those that its writers have
+// shown, while their members may be in records that the host lacks. An app may have seen the key exist by them.
 func (s *sequencer) byRows(key []byte, head *record.Head) (shown record.Head) {
 	if head.Exists && head.Candidates() == 1 && s.hasManyMembers(key, head) {
 		shown = *head
@@ -61,8 +61,10 @@ func (s *sequencer) byRows(key []byte, head *record.Head) (shown record.Head) {
 		return shown
 	}
 	w, births := s.wholeness(key, head), s.draftOf(key, head).Lives()
-	if w == merging || w == parted && s.isChore() {
+	if unheld := s.unheld(key, head); w == merging {
 		births = append(births, head.Births()...)
+	} else if w == parted {
+		births = append(births, head.BirthsWithin(unheld)...)
 	}
 	shown = head.Showing(births)
 	shown.Sure = w == whole && s.unheld(key, head) == nil

@@ -54,6 +54,7 @@ type members struct {
 type extras struct {
 	hidden   [record.Types]collection.Index
 	suspects collection.Index // the keys of the rows that may have conflicts
+	buried   collection.Index // of those whose cells have all lost to a tomb, with their lives. Such a cell can yet show
 	tidying
 }
 
@@ -78,7 +79,7 @@ func (m *members) suspected() bool { return m != nil && m.extras != nil && m.sus
 func (m *members) bytes() int64 {
 	size := membersBytes + int64(len(m.key)) + m.shown.Bytes()
 	if m.extras != nil {
-		size += membersBytes + m.suspects.Bytes() + m.tidying.bytes()
+		size += membersBytes + m.suspects.Bytes() + m.buried.Bytes() + m.tidying.bytes()
 		for t := range m.hidden {
 			size += m.hidden[t].Bytes()
 		}
@@ -164,11 +165,13 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 		return
 	}
 	changed, owner := s.states.log.rowChanged, record.Owner(e.Key)
+	hadBuried := false
 	m := s.change(owner, func(m *members) {
+		hadBuried = m.extras != nil && m.buried.Len() > 0
 		s.noteLateRow(m, e.Key, state)
 		s.followRow(m, row, e.Key, state, changed)
 	})
-	if changed && m.misstated {
+	if changed && (m.misstated || hadBuried && m.head.MayBeIdle()) {
 		if slot, _ := s.states.find(s.states.hash(owner), owner); slot != nil {
 			s.states.idle.note(s.states.cell(*slot).row(), true)
 		}
@@ -206,6 +209,9 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State,
 		if t == record.TypeStream && !m.loose {
 			c.setLoose(m, stream.Loosens(string(name), v.Shows, state.Forked() || c.awaiting.byKey[m.key] > 0, m.tip))
 		}
+	}
+	if isBuried := !v.Shows && len(v.Lives) > 0; isBuried || m.extras != nil {
+		m.more().buried.Follow(record.TypeSet, key, nil, isBuried, v.Lives...)
 	}
 	if v.Hides {
 		hidden := &m.more().hidden[t]

@@ -118,6 +118,7 @@ func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontie
 		case slices.ContainsFunc(shown, l.Births.Has):
 		case l.Notice == frontier.Dot{}:
 			needsWord = true
+		case m.extras != nil && slices.ContainsFunc(m.buried.Lives(), l.Births.Has): // until that row changes
 		case hold != record.NotHeld:
 			waits[hold] = true
 		case !held.Covers(l.Records): // a node that was written off may yet bring those rows, and some may be conflicts

@@ -199,7 +199,7 @@ func (h *Head) longest() (longest timer) {
 // Due is the soonest deadline that a host must log, or 0. A life with a notice needs no end unless it is written again.
 func (h *Head) Due() (due int64) {
 	for i := range h.lives {
-		if l := &h.lives[i]; l.runs() && l.timer.deadline != 0 && !l.noticed() && (due == 0 || l.timer.deadline < due) {
+		if l := &h.lives[i]; l.runs() && l.timer.deadline != 0 && (l.shows || !l.noticed()) && (due == 0 || l.timer.deadline < due) {
 			due = l.timer.deadline
 		}
 	}

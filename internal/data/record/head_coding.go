@@ -68,7 +68,7 @@ type word struct {
 
 // A step names the last write that an app could notice.
 type step struct {
-	count uint64 // the sum of its context
+	count uint64 // above those of the heads that it has replaced
 	log   frontier.Origin
 }
 

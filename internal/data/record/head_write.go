@@ -107,11 +107,13 @@ func (n *headWrite) state() (next State, hidden []Sibling) {
 		}
 	}
 	last := n.old.lastHead()
-	said := word{headView: n.view(), sure: sure, step: step{log: n.w.Dot.Origin}}
-	for _, d := range mergeContexts(nil, n.old.context, []frontier.Dot{n.w.Dot}) {
-		said.step.count += d.Seq
+	said, heads := word{headView: n.view(), sure: sure, step: step{log: n.w.Dot.Origin}}, 0
+	for i := range n.old.siblings {
+		if a := &n.old.siblings[i]; a.role() == isHead {
+			said.step.count, heads = max(said.step.count, readWord(a).step.count+1), heads+1
+		}
 	}
-	if said.timed = n.timed; n.unseen && len(n.old.only(func(a *Sibling) bool { return a.role() == isHead }).siblings) == 1 {
+	if said.timed = n.timed; n.unseen && heads == 1 {
 		was := readWord(&last)
 		said.step, said.event, said.timed = was.step, was.event, was.timed
 	}
@@ -338,9 +340,6 @@ func (h *Head) Tended(s State, drops []Dropped, dot frontier.Dot) (next State, o
 	unnoticed := func(l headLife) bool { return !l.shows && !l.noticed() && (h.Sure || !l.mayShow) }
 	if n.unseen && !dropped && !slices.ContainsFunc(n.lives, unnoticed) {
 		return s, false
-	}
-	if len(n.lives)+len(n.removals) == 0 && s.stringRank().compare(n.top) >= 0 { // the string says all that is left to say
-		return s.with(dot, n.strings...), true
 	}
 	next, _ = n.state()
 	return next, true

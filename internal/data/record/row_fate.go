@@ -174,22 +174,28 @@ func (h *Head) HasDeleted(row State) bool {
 // Lost lists the hidden writes of a row that belong in its history: those that are beaten
 // or overrun, and those that were conflicts already when their life was deleted. A store keeps those that an end takes off this list.
 func (h *Head) Lost(t Type, row State) (lost []Sibling) {
+	for i := 0; len(row.siblings) > 1 && i < len(h.removals); i++ {
+		lost = append(lost, h.lostUnder(&h.removals[i], t, row)...)
+	}
+	isLost := func(a *Sibling) bool { return h.fateOf(a) == beaten || h.fateOf(a) == overrun }
 	for i := range row.siblings {
-		if a := &row.siblings[i]; h.fateOf(a) == beaten || h.fateOf(a) == overrun {
-			lost = append(lost, *a)
+		a := &row.siblings[i]
+		if !isLost(a) {
+			continue
+		}
+		losers := row.only(func(b *Sibling) bool { return isLost(b) || b.role() == isString && !b.exists() }).Losing()
+		if slices.ContainsFunc(losers, a.Is) { // it keeps the version that it had as a conflict of its row
+			lost = append(lost, a.losing(a.rank(), lapsed))
+		} else {
+			lost = append(lost, a.lapsed(a.rank(), a.in.birth))
 		}
 	}
-	for i := 0; len(row.siblings) > 1 && i < len(h.removals); i++ {
-		r := &h.removals[i]
-		lost = append(lost, h.lostUnder(r, t, row)...)
-	}
 	slices.SortFunc(lost, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
-	lost = slices.CompactFunc(lost, func(a, b Sibling) bool { return a.Dot == b.Dot })
-	for i, a := range lost {
-		lost[i] = a.lapsed(a.rank(), a.in.birth)
-	}
-	return lost
+	return slices.CompactFunc(lost, func(a, b Sibling) bool { return a.Dot == b.Dot })
 }
+
+// LostToRival is for one of those, and false if it has lost only by what the head says.
+func (s *Sibling) LostToRival() bool { return s.loss.dot != s.Dot }
 
 // lostUnder gives the losers among the cells that a removal has taken, and the tombs that it had.
 func (h *Head) lostUnder(r *removal, t Type, row State) []Sibling {
@@ -200,7 +206,10 @@ func (h *Head) lostUnder(r *removal, t Type, row State) []Sibling {
 		return nil
 	}
 	losers := needed(t, rivals).Losing()
-	return rivals.only(func(a *Sibling) bool { return among(losers)(a.Dot) }).siblings
+	for i := range losers {
+		losers[i].loss.cause = lapsed
+	}
+	return losers
 }
 
 // firstTakes reports whether a removal takes a cell, and knew of no other that does.

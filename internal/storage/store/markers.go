@@ -154,7 +154,10 @@ func (s *Store) dropRows(rows run, floor *record.Floor) {
 					continue
 				}
 				if t.drop(int(row), key); record.IsRow(key) && s.collections.byKey[string(record.Owner(key))].suspected() {
-					s.change(record.Owner(key), func(m *members) { m.suspects.Remove(key) })
+					s.change(record.Owner(key), func(m *members) {
+						m.suspects.Remove(key)
+						m.buried.Remove(key)
+					})
 				}
 				dropped.add(int(row))
 			}

@@ -107,9 +107,9 @@ func (s *Store) keepLost(e *record.Entry, head *record.Head, row record.State, s
 	t, _, _ := record.SplitRowKey(e.Key)
 	h := &s.history
 	row = head.Unaged(t, row, h.horizon.Horizon)
-	settled := row.Forked() || head.Within(h.orphans.merged)
+	settled := head.Within(h.orphans.merged)
 	for _, loser := range head.Lost(t, row) {
-		keep := h.orphans.listed[loser.Dot] != 0 || settled && loser.LostWithin(h.orphans.merged)
+		keep := h.orphans.listed[loser.Dot] != 0 || (settled || loser.LostToRival()) && loser.LostWithin(h.orphans.merged)
 		if keep && !stays(&loser) && !hasDot(slices.Concat(e.Hidden, h.inMemory(e.Key)), &loser) {
 			h.orphans.catch(e.Key, loser)
 		}

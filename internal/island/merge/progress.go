@@ -1,5 +1,7 @@
 package merge
 
+import "time"
+
 // Progress is how far a node has come with the parcels that it is taking in.
 type Progress struct {
 	Running            bool
@@ -8,9 +10,14 @@ type Progress struct {
 	ChunksJoined       int
 }
 
-// Share is how much is done, from 0 to 1. The link and the join count alike, since either may be the slower.
-func (p Progress) Share() float64 {
-	return min(1, float64(p.ChunksDone+p.ChunksJoined)/float64(2*max(p.Chunks, 1)))
+// chunkJoinTime is about what an idle machine takes to join a chunk.
+const chunkJoinTime = 10 * time.Millisecond
+
+// Share is how much is done, from 0 to 1, after the chunks have been coming for so long. Either the link or the join may be the slower.
+func (p Progress) Share(coming time.Duration) float64 {
+	link := coming / time.Duration(max(p.ChunksDone, 1))
+	done := link*time.Duration(p.ChunksDone) + chunkJoinTime*time.Duration(p.ChunksJoined)
+	return min(1, float64(done)/float64((link+chunkJoinTime)*time.Duration(max(p.Chunks, 1))))
 }
 
 // Progress covers a parcel from the request for it until the store shows it.

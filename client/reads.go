@@ -66,6 +66,10 @@ type Glimpse struct {
 	Exists bool
 	Age    time.Duration // since the node was last known to be fresh; negative if never
 	Type   string        // as in an [Entry]
+	// Members are the first of a hash, set or sorted set that has Size in all.
+	// There are none unless the node keeps a copy, and the user may read them.
+	Members []Member
+	Size    int
 }
 
 // Peek returns the last value that a node knows, however old, for when reads
@@ -77,7 +81,13 @@ func (c *Client) Peek(ctx context.Context, key string) (Glimpse, error) {
 	if !known {
 		age = -1
 	}
-	return Glimpse{f.text("value"), f.exists(), time.Duration(age) * time.Millisecond, f.text("type")}, err
+	g := Glimpse{Value: f.text("value"), Exists: f.exists(), Age: time.Duration(age) * time.Millisecond, Type: f.text("type"), Size: f.number("size")}
+	if members, has := field[[]any](f, "members"); has {
+		var texts []string
+		texts, err = asStrings(members, err)
+		g.Members = inPairs(texts)
+	}
+	return g, err
 }
 
 // Status describes a node and its island.

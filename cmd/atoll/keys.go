@@ -69,7 +69,7 @@ func newGetCommand() *cobra.Command {
 func peekAt(ctx context.Context, cmd *cobra.Command, c *client.Client, key string) (client.Entry, error) {
 	glimpse, err := c.Peek(ctx, key)
 	if err == nil && glimpse.Age < 0 {
-		cmd.PrintErrln("This may be of any age: the node has not been in touch since it started.")
+		cmd.PrintErrln("This may be of any age: the node has not been up to date since it started.")
 	} else if err == nil {
 		cmd.PrintErrf("This was fresh %s ago.\n", glimpse.Age)
 	}

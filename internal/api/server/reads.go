@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
@@ -367,12 +368,35 @@ func (c *conn) peek(args [][]byte) {
 			known = false
 		}
 	}
-	c.valueFields(new(c.infoOf(args[1])), 1)
+	info := c.infoOf(args[1])
+	if s, ok := c.source.(*store.Store); ok {
+		info.Found = s.Glimpse(info.Type, args[1])
+	}
+	if !c.user.Unlimited && refusalThrough(c.user, "atoll.peek", readers[info.Type]) != "" {
+		info.Found = nil
+	}
+	if c.valueFields(&info, 1+2*bit(info.Found != nil)); info.Found != nil {
+		c.glimpseFields(info.Type, info.Found)
+	}
 	c.out.Text("age_ms")
 	if known {
 		c.out.Int(max(0, age.Milliseconds()))
 	} else {
 		c.out.Null()
+	}
+}
+
+// glimpseFields gives a collection's size, and its first members with their values or scores.
+func (c *conn) glimpseFields(t record.Type, found *collection.Found) {
+	c.intField("size", found.Count)
+	c.out.Text("members")
+	c.out.Map(len(found.Members))
+	for _, m := range found.Members {
+		if t == record.TypeSortedSet {
+			m.Value = record.AppendScore(nil, m.Score)
+		}
+		c.out.Text(m.Name)
+		c.out.Value(m.Value, true)
 	}
 }
 

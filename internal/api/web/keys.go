@@ -26,6 +26,7 @@ type entry struct {
 	Type    string   `json:"type,omitempty"`
 	Members []member `json:"members,omitempty"`
 	Cursor  string   `json:"cursor,omitempty"` // for the next page of those
+	Size    int      `json:"size,omitempty"`   // of a peeked one, which has no next page
 }
 
 func getKey(s *session, key string) error {
@@ -87,6 +88,9 @@ func peekKey(s *session, key string) error {
 	}
 	// Not 404 for a missing key: that too is old news, and needs its age.
 	e := entry{Pair: sheet.PairOf(key, glimpse.Value, glimpse.Exists && glimpse.Type == ""), Type: glimpse.Type}
+	for _, m := range glimpse.Members {
+		e.Members, e.Size = append(e.Members, memberOf(sheet.Member{Type: e.Type, Name: m.Name}, m.Value)), glimpse.Size
+	}
 	if glimpse.Age >= 0 {
 		e.AgeMS = new(glimpse.Age.Milliseconds())
 	}

@@ -393,7 +393,8 @@ components:
         version: {type: string, description: Sorts in the order in which the key may move.}
         expires_at: {type: string, format: date-time, description: "When the value expires, by the node's wall clock. Absent if it has no deadline."}
         conflicts: {type: integer, description: How many values lost a merge. Absent if no node in reach has the history.}
-        age_ms: {type: integer, description: Of a peeked value. Absent if the node has never been fresh since it started.}
+        age_ms: {type: integer, description: Of a peeked value. Absent if the node does not know it.}
+        size: {type: integer, description: "Of a peeked collection, whose first members are given."}
         type: {type: string, enum: [hash, set, zset, stream], description: Such a key has members in the place of a value.}
         members: {type: array, items: {$ref: "#/components/schemas/Member"}, description: A page of them. They may be newer than the version.}
         cursor: {type: string, description: For the next page of members. Absent on the last.}
@@ -439,6 +440,7 @@ components:
         standby: {type: string}
         epoch: {type: string}
         partial: {type: boolean, description: The island has no keeper.}
+        behind_s: {type: integer, description: "The age of this node's data, if it was behind when a split began. Otherwise 0, or -1 if the age is unknown."}
         unmirrored: {type: boolean, description: "The host or its standby lacks a whole copy, or something that this node holds."}
         store_full: {type: string, description: "Why writes that would grow the store are refused. Absent if they are not."}
         merging: {type: boolean, description: "Another island has joined this one, and this node cannot yet show all of its writes. A cache goes by its keeper's last answer."}
@@ -495,7 +497,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, enum: [alone, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, held_off, nodes_unreachable, uncorrected, disk_failed, sites_behind, slow_disk, slow_processor, link_full, writes_queue, slow_nodes, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, far_host, level_held, unmirrored]}
+        code: {type: string, enum: [alone, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, left_behind, held_off, nodes_unreachable, uncorrected, disk_failed, sites_behind, slow_disk, slow_processor, link_full, writes_queue, slow_nodes, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, far_host, level_held, unmirrored]}
         severity: {type: string, enum: [critical, warning, info]}
         message: {type: string}
         advice: {type: string}

@@ -26,6 +26,8 @@ type Status struct {
 	// Merging says that another island has joined this one, and that this node cannot yet show all of its writes, or all the losers that others list.
 	// A cache goes by the last answer that its keeper gave it.
 	Merging bool `json:"merging"`
+	// BehindS is the age of this node's data in seconds, if a split has left it without writes that were due before. It is -1 if that is unknown.
+	BehindS int64 `json:"behind_s"`
 	// StoreFull is why writes that would grow the store are refused.
 	StoreFull string `json:"store_full,omitempty"`
 	// Outgrown says that this node should keep a copy and is too small to, with no two others that have room in its place. It shows in a warning.

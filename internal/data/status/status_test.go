@@ -26,7 +26,8 @@ func TestWarnings(t *testing.T) {
 			s.Members, s.Host, s.Nodes[1].Reachable, s.Nodes[2].Reachable = 1, "", false, false
 		},
 		"one_copy This island has only one whole copy of the data: b.": func(s *Status) { s.Nodes[1].Role = "keeper" },
-		"uncorrected":      func(s *Status) { s.Uncorrected = "the ledger of a stock is full" },
+		"uncorrected": func(s *Status) { s.Uncorrected = "the ledger of a stock is full" },
+		"left_behind This node was behind when it was cut off. What it has from the other side is 1m10s old.": func(s *Status) { s.BehindS = 70 },
 		"unmirrored":       func(s *Status) { s.Unmirrored = true },
 		"outgrown":         func(s *Status) { s.Outgrown = true },
 		"no_host":          func(s *Status) { s.Host, s.Serving = "", false },

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Warning is something that an operator should know. Scripts may rely on Code.
@@ -71,6 +72,13 @@ var rules = []rule{
 	{"sites_unreachable", Degraded, "Check the links and power there. Each side keeps working, and they merge when a link returns.",
 		func(s *Status) string {
 			return naming("Cut off from here: ", s.Sites, func(site Site) string { return when(site.Reachable == 0 && s.Members > 1, site.Name) })
+		}},
+	{"left_behind", Degraded, "Reads here give those old values until the link returns. Check anything that matters by another way, and give that link more room or fewer writes.",
+		func(s *Status) string {
+			if s.BehindS < 0 {
+				return "This node was behind when it was cut off, by an unknown time."
+			}
+			return when(s.BehindS > 0, fmt.Sprintf("This node was behind when it was cut off. What it has from the other side is %v old.", time.Duration(s.BehindS)*time.Second))
 		}},
 	{"held_off", Degraded, "Each side has its own host meanwhile, as in any split. They merge once the path has stayed up for 2 s.",
 		func(s *Status) string {

@@ -57,7 +57,8 @@ type Barrier struct {
 	exempt frontier.Frontier
 	named  frontier.Frontier // all of those
 
-	still dated // the last tally of a Standstill
+	marks []dated // see behind.go
+	still dated   // the last tally of a Standstill
 
 	reach       frontier.Frontier // all that members have
 	backlog     frontier.Frontier // the named part of that, but for the followed epoch's own records
@@ -292,6 +293,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 		b.firstProof, b.firstHolds = max(b.knownAt, b.started), p.Holds
 	}
 	b.age(b.knownAt-MaxAge, b.reach)
+	b.mark()
 }
 
 // Vouch takes a proof that this node makes as host, and completes it for the others.

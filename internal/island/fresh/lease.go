@@ -17,10 +17,11 @@ const (
 	heardGrain = 10 * time.Millisecond
 )
 
-// A Lease is a Barrier's verdict on the node's own copy. Fresh, Age, Intact and Gate may be called from any goroutine.
+// A Lease is a Barrier's verdict on the node's own copy. Fresh, Age, DataAge, Intact and Gate may be called from any goroutine.
 type Lease struct {
 	asOf    atomic.Int64  // as of the last Step, so it may fall
 	bestAt  atomic.Int64  // the greatest so far
+	dataAt  atomic.Int64  // see Barrier.DataAt
 	stillAt atomic.Int64  // see Tally
 	heardAt atomic.Int64  // see Heard
 	tears   atomic.Uint64 // odd while the copy is not intact
@@ -55,6 +56,7 @@ func (l *Lease) Forget(now time.Duration) {
 	l.passedAsOf = never
 	l.Void()
 	l.bestAt.Store(never)
+	l.dataAt.Store(never)
 	l.stillAt.Store(never)
 }
 
@@ -94,6 +96,7 @@ func (l *Lease) Step(now time.Duration, b *Barrier, c Copy) {
 		l.asOf.Store(int64(asOf))
 		l.bestAt.Store(max(l.bestAt.Load(), int64(asOf)))
 	}
+	l.dataAt.Store(int64(b.DataAt(gated, time.Duration(l.bestAt.Load()))))
 	if current(now, asOf) {
 		l.passedAsOf = max(l.passedAsOf, asOf)
 	}
@@ -126,12 +129,17 @@ func (l *Lease) AsOf() time.Duration { return time.Duration(l.asOf.Load()) }
 
 // Age is the time since the copy was last known to be up to date, if it ever was.
 func (l *Lease) Age(now time.Duration) (age time.Duration, ok bool) {
-	return since(now, time.Duration(l.bestAt.Load()))
+	return Since(now, time.Duration(l.bestAt.Load()))
+}
+
+// DataAge is how old the copy's values may be. Unlike Age, it counts the writes that a split has waived.
+func (l *Lease) DataAge(now time.Duration) (age time.Duration, ok bool) {
+	return Since(now, time.Duration(l.dataAt.Load()))
 }
 
 // WholeAge is Age for all keys, so a copy that is fresh only through its Gate goes on ageing.
 func (l *Lease) WholeAge(now time.Duration) (age time.Duration, ok bool) {
-	return since(now, min(l.keptUpAt, time.Duration(l.bestAt.Load())))
+	return Since(now, min(l.keptUpAt, time.Duration(l.bestAt.Load())))
 }
 
 // LastPassed is the latest AsOf that let a read through, if any did. A copy that follows at a greater distance answers none.
@@ -145,7 +153,7 @@ func Grace(roundTrip time.Duration) time.Duration { return max(leastGrace, 2*rou
 // Lag is the time since the copy last had all that its island had. There is none for
 // a copy that has never had that, or that is slow to get what a new epoch has made due.
 func (l *Lease) Lag(now, grace time.Duration) (lag time.Duration, ok bool) {
-	lag, ok = since(now, l.keptUpAt)
+	lag, ok = Since(now, l.keptUpAt)
 	return lag, ok && (l.owingSince == 0 || now-l.owingSince < grace)
 }
 
@@ -154,7 +162,8 @@ func (l *Lease) Owing(now, grace time.Duration) bool {
 	return l.shortSince != 0 && now-l.shortSince >= grace
 }
 
-func since(now, then time.Duration) (time.Duration, bool) {
+// Since is the time since a moment that this package has given, unless that is unknown.
+func Since(now, then time.Duration) (time.Duration, bool) {
 	if then == never {
 		return 0, false
 	}

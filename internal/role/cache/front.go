@@ -111,6 +111,7 @@ type Front struct {
 	inherited Bequest
 	debt      Debt
 
+	answeredUpTo         time.Duration // see noteSource
 	answeredAsOf         time.Duration // asOf, for the answers that are being taken
 	meshFloor, lastUnder *record.Floor // see noteMeshFloor
 	leads                store.Leads   // of all its sources so far
@@ -202,7 +203,37 @@ func (f *Front) freshAt(j *job) time.Duration {
 	if j.ops != nil {
 		return j.arrived
 	}
-	return max(f.answeredAsOf, j.arrived-fresh.MaxAge)
+	return min(max(f.answeredAsOf, j.arrived-fresh.MaxAge), f.answeredUpTo)
+}
+
+// noteSource dates the answers that are about to be taken. Those of a copy that a split has left behind are older than its proofs say.
+func (f *Front) noteSource(now, asOf time.Duration, held frontier.Frontier) {
+	f.answeredAsOf, f.answeredUpTo = asOf, now
+	if f.Barrier.LeftBehind(held) {
+		f.answeredUpTo = f.Barrier.DataAt(held, now)
+	}
+}
+
+// endPeek gives a peek its age, and the members of a collection that this node has. Those may be older than its head.
+func (f *Front) endPeek(now time.Duration, r *Read, a Answer, at time.Duration, dated bool) {
+	age, known := fresh.Since(now, at)
+	for i := 0; i < len(a.Infos) && f.source.Keeps; i++ {
+		info := &a.Infos[i]
+		if info.Found = f.Replica.Store().Glimpse(info.Type, r.Keys[i]); info.Found != nil {
+			own, ownKnown := f.ownAge(now, r.Keys[i])
+			age, known = max(age, own), known && ownKnown
+		}
+	}
+	if a.Age = age; !dated || !known {
+		a.Age = -1
+	}
+	r.Done(a)
+}
+
+// ownAge is that of a key in this node's copy.
+func (f *Front) ownAge(now time.Duration, key []byte) (age time.Duration, known bool) {
+	age, known = f.Lease.DataAge(now)
+	return age, known && !f.Lease.Gate().Bars(f.Replica.Store(), [][]byte{key}, false)
 }
 
 // peek answers from what was served or, with no better node to ask, from a whole copy.
@@ -214,17 +245,13 @@ func (f *Front) peek(now time.Duration, r *Read, noneToAsk bool) bool {
 			return false
 		}
 		if !ok {
-			age, known := f.Lease.Age(now)
-			state, at, dated = f.Replica.Store().State(key), now-age, dated && known && !f.Lease.Gate().Bars(f.Replica.Store(), [][]byte{key}, false)
+			age, known := f.ownAge(now, key)
+			state, at, dated = f.Replica.Store().State(key), now-age, dated && known
 		}
 		res.readings.add(f.lookup.maker.Of(state))
 		oldest = min(oldest, at)
 	}
-	a := r.answer(&res)
-	if a.Age = now - oldest; !dated {
-		a.Age = -1
-	}
-	r.Done(a)
+	f.endPeek(now, r, r.answer(&res), oldest, dated)
 	return true
 }
 
@@ -289,7 +316,7 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 	}
 	f.passable = !f.Remote() || f.Barrier.Passable(now)
 	if f.stepArrivals(now); !f.Remote() {
-		f.answeredAsOf = f.asOf()
+		f.noteSource(now, f.asOf(), f.Replica.Held())
 	}
 	f.unpark(now)
 	f.stepListing(now)

@@ -132,11 +132,10 @@ func (f *Front) end(now time.Duration, j *job, res result) {
 	case j.claim.Seq > 0:
 		f.endClaim(now, j, &res)
 	case j.read.Peek && res.Fate != order.Saved && f.peek(now, j.read, true):
+	case j.read.Peek:
+		f.endPeek(now, j.read, j.read.answer(&res), f.freshAt(j), true)
 	default:
 		a := j.read.answer(&res)
-		if j.read.Peek {
-			a.Age = now - f.freshAt(j)
-		}
 		if j.query != nil && a.Refusal.Given() {
 			a.Due = f.Barrier.Required()
 		}

@@ -259,7 +259,7 @@ func (f *Front) showResults(now time.Duration, k *keeper, r *wire.Reader, packed
 	if len(listed) == 0 && k == f.keeper {
 		f.pulled = nil
 	}
-	f.answeredAsOf = f.Barrier.AsOf(k.held.Union(listed))
+	f.noteSource(now, f.Barrier.AsOf(k.held.Union(listed)), k.held.Union(listed))
 	trusted := f.Barrier.Passes(now, k.held.Union(listed))
 	if trusted && k == f.keeper {
 		f.distrusted = false

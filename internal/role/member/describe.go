@@ -30,6 +30,7 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 	}
 	s.Unmirrored, s.Unaccounted = !n.mirrored(), n.mesh.Unaccounted()
 	s.Merging, s.LastMerge = n.merging(), n.describeLastMerge(now, at)
+	s.BehindS = n.secondsBehind(now)
 	s.Level = n.describeLevel()
 	s.HeldOff = n.mesh.HeldOff(now)
 	s.Uncorrected = n.whyUncorrected()
@@ -42,6 +43,18 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 		s.Obstacles = []string{fmt.Sprintf("at %v, %v", r.by, r.cause)}
 	}
 	return s
+}
+
+// secondsBehind is Status.BehindS.
+func (n *Node) secondsBehind(now time.Duration) int64 {
+	held := n.barrier.Reach()
+	if !n.barrier.LeftBehind(held) {
+		return 0
+	}
+	if age, known := fresh.Since(now, n.barrier.DataAt(held, now)); known {
+		return int64(age / time.Second)
+	}
+	return -1
 }
 
 // refusalShown outlasts the time between two tries of an address.

@@ -61,8 +61,8 @@ func (n *Node) Serving(now time.Duration) bool {
 // HostReads counts the keys that this node has read for other nodes while it was host.
 func (n *Node) HostReads() uint64 { return n.hostReads.Load() }
 
-// Age is the time since the last proof of freshness, if this boot has had one.
-func (n *Node) Age(now time.Duration) (time.Duration, bool) { return n.lease.Age(now) }
+// Age is how old the values in Store may be, if that is known.
+func (n *Node) Age(now time.Duration) (time.Duration, bool) { return n.lease.DataAge(now) }
 
 // Allowance says how much the node's apps may have unanswered.
 func (n *Node) Allowance() order.Allowance { return n.front.Allowance() }

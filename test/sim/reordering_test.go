@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,4 +88,36 @@ func TestOpenALaterCounterLosesToAWrongClock(t *testing.T) {
 		b.awaitValues("n", "100", "201")
 		b.expectFailure(true, "the earlier value has won")
 	})
+}
+
+// See journal/decisions/runs-that-look-the-same-clocks.md. A minute there is 10 s here.
+func TestTwoRunsWithTheSameClockReadingsHaveOneWinner(t *testing.T) {
+	const minute = 10 * time.Second
+	for _, bootsAt := range []time.Duration{5 * minute, 60 * minute} {
+		t.Run(bootsAt.String(), func(t *testing.T) {
+			unjudged(t, twoPairs, idle(), func(b bench) {
+				b.cutOffB()
+				b.switchOff("b")
+				start := b.now
+				steps := map[time.Duration]func(){
+					30 * minute: func() { b.set("a-1", "k", "a") },
+					bootsAt: func() {
+						b.switchOn("b", 60*minute-bootsAt)
+						b.set("b-1", "k", "b")
+						b.switchOff("b")
+					},
+					70 * minute: func() {
+						b.Do("{do: heal}")
+						b.switchOn("b", 0)
+					},
+				}
+				for _, at := range slices.Sorted(maps.Keys(steps)) {
+					b.Run(start + at - b.now)
+					steps[at]()
+				}
+				b.Run(10 * time.Second)
+				b.awaitValues("k", "b", "a")
+			})
+		})
+	}
 }

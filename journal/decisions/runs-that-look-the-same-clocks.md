@@ -1,0 +1,54 @@
+# Runs that look the same: clocks
+
+An island that has been wholly off must guess from its wall clocks how long that was. A merge with an island that kept running reveals the *sum* of its guesses' errors. So one guess can be checked, and of two, neither can. Times here are hours and minutes.
+
+In all the runs, site a keeps running with the true time. Site b is cut off and loses its power at 0:00. It boots twice, and each time every machine's boot clock starts anew. Its first life lasts a moment.
+
+## An earlier write stays the winner
+
+Site a saves `k = a` at 0:30.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| b first boots at | 0:05 | 1:00 |
+| Its wall clocks then read | 1:00 | 1:00 |
+| It saves `k = b`, stamped | 1:00 | 1:00 |
+| It loses its power again, and boots with the link mended at | 1:10 | 1:10 |
+| Its wall clocks then read | 1:10 | 1:10 |
+| The later write is | a's | b's |
+
+Site a has seen the same in both: silence from 0:00 to 1:10. Site b has read the same clocks and written the same bytes. Only the times between its lives differ, and nothing of it ran then.
+
+Atoll goes by the stamps, so `b` wins and `a` is in the history. That is right wherever the wall clocks are. `TestTwoRunsWithTheSameClockReadingsHaveOneWinner` plays both.
+
+The wall clocks need not have been put right. Let them read 2:05 at the second boot. In run 1 they have stayed 55 minutes ahead, and in run 2 they went wrong in the second outage.
+
+If site a has been off too, one boot of each is enough, since no clock has run throughout.
+
+## A key lives longer than its deadline
+
+Take the same two runs, and let b's write be `SET lock x EX 1200`. Its deadline is 1:20 in both.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Its 20 minutes end at | 0:25 | 1:20 |
+| At 1:10 the lock should be | gone | held |
+
+Atoll holds it, since a lock must not end early. `TestOpenADeadlineFromAClockThatIsAheadGainsItsIslandsTimeOff` and `TestADeadlineLosesNoTimeThatItsIslandWasOffBeforeIt` are such a pair. The part of the error that a node can prove [is taken off](../bugs/deadline-outlived-its-clock.md).
+
+## What does not look the same
+
+"An island was off for an hour, or its clocks are ahead" is not such a pair once the islands meet. If b boots only once, the merge gives the error of every stamp since. Its keepers then restore a plain string or a delete that has lost by it (`data/record/misdated.go`). In these cases they could know the true order as well, and still leave the earlier write as the winner:
+
+| Case | Why it is left |
+|---|---|
+| The later value is a counter (`TestOpenALaterCounterLosesToAWrongClock`) | A restore is a `SET`. It would keep an increment that two islands ran, and beat a third island's |
+| A member, a collection, or a value with a pin or with a deadline by the wrong clock | The restore has no form for them |
+| The key has been written since the merge | An app has built on the winner |
+| Every keeper of b has restarted since the write, though its machine stayed up | They do not save which records that clock stamped |
+| b booted twice, and its write is stamped after any time at which it can have been made | Only the last guess is corrected |
+| A known node is away | A restore is stamped now, and could beat a later write there |
+
+These remain a known wrong answer. The loser is always in the history, and all nodes agree.
+
+A restore cannot mend them, since it makes a new write out of an old one. The way on is a record that says "these records of mine were stamped so much ahead", which every node applies when it ranks them. That changes the join, and a version must not fall when it does. So it needs a model first, and was not tried.

@@ -258,9 +258,10 @@ func TestWritesToNamedMembersOfALargeCollectionGoOnInAMerge(t *testing.T) {
 				b.t.Errorf("%s has done nothing: %q", command, result.Old)
 			}
 		}
-		// A group with a backlog goes on only where no app can have seen that.
+		// A group with a backlog goes on only where no app can have seen that, and gets no entry ahead of its writer's earlier ones.
 		const behind = "XREADGROUP GROUP g bob STREAMS jobs >"
-		if got := entriesIn(b.runs("a-1", behind).Old); len(got) != 2 {
+		b.runs("a-1", "XADD jobs * n 9")
+		if got := entriesIn(b.runs("a-1", behind).Old); len(got) != 1 || got[0][2] != "9" {
 			b.t.Errorf("at the host's site, the group gives %v", got)
 		}
 		others := []string{behind, "HLEN beds; SET n 1", "RENAME beds old", "XTRIM jobs MAXLEN 1", "XADD jobs MAXLEN 1 * n 4", "XREADGROUP GROUP g ann STREAMS jobs 0"}

@@ -25,6 +25,8 @@ type streams struct {
 	saved     map[string]string // the values in wholeLog, by ID
 	followers []*follower       // two for each machine
 	delivered map[string]bool   // IDs, by the group
+	follows   map[string]string // for each value in wholeLog, the last that its node's process had saved when it was sent
+	lastSaved map[uint64]string // by process
 	late      int               // entries that have come under a second ID
 }
 
@@ -34,8 +36,6 @@ type follower struct {
 	key, cursor string
 	got         map[string]bool
 	reads       int
-	process     uint64 // that gave it the cursor
-	unsure      bool   // its node has been without what the cursor stands for, so entries may come again
 }
 
 var entryInReply = regexp.MustCompile(`(\d+-\d+)\r\n(?:\*2\r\n\$1\r\nn\r\n\$\d+\r\n(\d+))?`)
@@ -65,15 +65,17 @@ func (m *Machine) onStream(session uint32, key, command string, done func(entrie
 	}})
 }
 
-func (m *Machine) readStream(key, command string, done func(entries [][]string)) {
+func (m *Machine) readStream(key, command string, done func(entries [][]string, reply stream.Reply)) {
 	q := &collection.Query{Type: record.TypeStream, By: collection.Stream, Keys: [][]byte{[]byte(key)}, Names: [][]byte{packed(key, command)}}
-	m.query(q, func(found *collection.Found) { done(entriesIn(found.Members[0].Value)) })
+	m.query(q, func(found *collection.Found) {
+		done(entriesIn(found.Members[0].Value), stream.ReadReply(found.Members[0].Value))
+	})
 }
 
 // startStreams adds them to the load, until the collections stop.
 func (w *World) startStreams() {
 	s := &w.streams
-	*s = streams{saved: map[string]string{}, delivered: map[string]bool{}}
+	*s = streams{saved: map[string]string{}, delivered: map[string]bool{}, follows: map[string]string{}, lastSaved: map[uint64]string{}}
 	for _, m := range w.machines {
 		for _, key := range []string{wholeLog, cappedLog} {
 			f := &follower{m: m, key: key, got: map[string]bool{}}
@@ -92,11 +94,13 @@ func (w *World) useStream(f *follower) {
 			f.m.onStream(w.rand.Uint32(), f.key, "XADD KEY MAXLEN 20 * n "+value, nil)
 			return
 		}
+		process := f.m.id
+		s.follows[value] = s.lastSaved[process]
 		f.m.onStream(w.rand.Uint32(), f.key, "XADD KEY * n "+value, func(added [][]string) {
 			if id := added[0][1]; s.saved[id] != "" {
 				w.failf("streams: two entries have the ID %s", id)
 			} else {
-				s.saved[id] = value
+				s.saved[id], s.lastSaved[process] = value, value
 			}
 		})
 	case 1:
@@ -124,15 +128,23 @@ func (w *World) consume(m *Machine, key, options string) {
 
 func (w *World) follow(f *follower, count int) {
 	f.reads++
-	read, process := f.reads, f.m.id
-	f.unsure = f.unsure || f.process != 0 && f.process != process
-	f.m.readStream(f.key, fmt.Sprint("XREAD COUNT ", count, " STREAMS KEY ", cmp.Or(f.cursor, "0")), func(entries [][]string) {
+	read, own := f.reads, w.streams.lastSaved[f.m.id]
+	f.m.readStream(f.key, fmt.Sprint("XREAD COUNT ", count, " STREAMS KEY ", cmp.Or(f.cursor, "0")), func(entries [][]string, reply stream.Reply) {
+		if reply.Refusal != "" {
+			return
+		}
+		if f.key == wholeLog && read == f.reads && len(entries) == 0 && !reply.Withheld && own != "" && !f.got[own] {
+			w.failf("streams: after %s, the reader on %s finds nothing, though its node has saved %s", f.cursor, f.m.ID, own)
+		}
 		for i := 0; i < len(entries) && read == f.reads; i++ {
 			id, value := entries[i][1], entries[i][2]
-			if !f.unsure && (f.got[value] || id <= f.cursor && f.key == wholeLog) {
+			if f.got[value] || id <= f.cursor && f.key == wholeLog {
 				w.failf("streams: after %s, the reader of %s on %s got %s as %s; it had that already: %v", f.cursor, f.key, f.m.ID, value, id, f.got[value])
 			}
-			if f.cursor, f.got[value], f.process = id, true, process; f.key == wholeLog && w.streams.saved[id] == "" {
+			if earlier := w.streams.follows[value]; earlier != "" && !f.got[earlier] {
+				w.failf("streams: the reader on %s got %s as %s, before its writer's %s", f.m.ID, value, id, earlier)
+			}
+			if f.cursor, f.got[value] = id, true; f.key == wholeLog && w.streams.saved[id] == "" {
 				w.streams.late++
 			}
 		}
@@ -152,7 +164,7 @@ func (w *World) judgeStreams() (err error) {
 			w.consume(f.m, f.key, pick(w.rand, "COUNT 500 STREAMS KEY >", "COUNT 500 STREAMS KEY 0"))
 			if left[f.key] == nil {
 				err = fmt.Errorf("streams: %s cannot be read", f.key)
-				f.m.readStream(f.key, "XRANGE KEY - +", func(entries [][]string) {
+				f.m.readStream(f.key, "XRANGE KEY - +", func(entries [][]string, _ stream.Reply) {
 					left[f.key] = map[string]string{}
 					for _, e := range entries {
 						left[f.key][e[1]] = e[2]

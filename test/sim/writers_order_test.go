@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,8 +23,11 @@ func (b bench) orderAfterACutMerge(padding int) string {
 	b.runs("a-1", "XADD log * n E5")
 	inSplit := b.followed("a-1")
 	b.Do("{do: heal}")
-	if b.awaitMerge(); len(b.followed("a-1")) != 5 {
-		b.t.Errorf("after the merge, the reader gets %v", b.followed("a-1"))
+	b.awaitMerge()
+	for _, node := range []string{"a-1", "b-1"} {
+		if got := b.followed(node); len(got) != 5 || slices.Index(got, "E2") > slices.Index(got, "E3") {
+			b.t.Errorf("after the merge, the reader on %s gets %v", node, got)
+		}
 	}
 	return fmt.Sprint(inSplit)
 }
@@ -36,18 +40,17 @@ func TestACutMergeSwapsNoEntriesOfAWriterWithAShortBacklog(t *testing.T) {
 	})
 }
 
-// See journal/bugs/cut-merge-swaps-a-writers-entries.md.
-func TestOpenACutMergeSwapsTheEntriesOfAWriterWithALongBacklog(t *testing.T) {
+// Entry 3 waits for entry 2, and holds up no other writer's.
+func TestACutMergeSwapsNoEntriesOfAWriterWithALongBacklog(t *testing.T) {
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
-		got := b.orderAfterACutMerge(8 << 10)
-		if b.expectFailure(got == "[E1 E3 E4 E5]", "the reader got %s", got); got != "[E1 E3 E4 E5]" && got != "[E1 E2 E3 E4 E5]" {
+		if got := b.orderAfterACutMerge(8 << 10); got != "[E1 E4 E5]" {
 			b.t.Errorf("the reader got %s", got)
 		}
 	})
 }
 
-// Here it is the host's side that has the backlog. Entry 2 follows that, so its own side cannot give it until the heal.
-func TestOpenACutMergeSwapsAWritersEntriesOnItsOwnSide(t *testing.T) {
+// Here it is the host's side that has the backlog. Entry 2 must not follow that, or its own side could not give it until the heal.
+func TestACutMergeSwapsNoEntriesOnAWritersOwnSide(t *testing.T) {
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
 		b.Run(5 * time.Second)
 		b.runs("b-1", "XADD log * n E1")
@@ -58,11 +61,14 @@ func TestOpenACutMergeSwapsAWritersEntriesOnItsOwnSide(t *testing.T) {
 			b.runs("a-1", "XADD log * n other")
 		})
 		b.runs("b-1", "XADD log * n E2")
+		if got := fmt.Sprint(b.followed("b-1")); got != "[E1 E2]" {
+			b.t.Errorf("in the merge, the reader got %s", got)
+		}
 		b.cutMergeShort()
 		b.runs("b-1", "XADD log * n E3")
 		got := fmt.Sprint(b.followed("b-1"))
 		b.Do("{do: heal}")
-		if b.expectFailure(got == "[E1 E3]", "the reader got %s", got); got != "[E1 E3]" && got != "[E1 E2 E3]" {
+		if got != "[E1 E2 E3]" {
 			b.t.Errorf("the reader got %s", got)
 		}
 	})

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"slices"
 	"strings"
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/stream"
 )
 
@@ -177,6 +179,8 @@ func (c *conn) wordStreams(args [][]byte, replyOf func(int) []byte) {
 		count += bit(!replies[i].Empty())
 	}
 	switch {
+	case count == 0 && slices.ContainsFunc(replies, func(r stream.Reply) bool { return r.Withheld }):
+		c.out.Error(refusal.Of(refusal.OnItsWay).OfRead())
 	case count == 0:
 		c.foundNothing(&r, replies)
 	case c.out.RESP3:

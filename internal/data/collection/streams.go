@@ -11,8 +11,11 @@ import (
 // Stream is the key as a command on a stream sees it.
 func (v *View) Stream(key []byte, b *Budget, now int64) *stream.Rows {
 	rows := &stream.Rows{Index: v.Index, Key: key, Exists: v.Exists, Value: v.Value, Now: now, Work: b.Work, Bytes: b.Bytes}
-	if rows.Cleared = v.Exists && v.Head.Cleared(); v.Exists && v.Lacks != nil && v.Lacks(v.Head.Live) {
-		rows.Holds = v.holds
+	if !v.Exists {
+		return rows
+	}
+	if rows.Deleted, rows.Expired = v.Head.Cleared(); v.Lacks != nil && v.Lacks(v.Head.Live) {
+		rows.Holds, rows.Lacks, rows.Merges = v.holds, v.lacks, v.lacks(b.Coming)
 	}
 	return rows
 }
@@ -38,7 +41,19 @@ func (v *View) holds(name string, onward bool) bool {
 		}
 		logs = logs.Add(r)
 	}
-	return !v.Lacks(v.Head.Live.Intersect(logs))
+	return !v.lacks(logs)
+}
+
+func (v *View) lacks(records frontier.Frontier) bool { return v.Lacks(v.Head.Live.Intersect(records)) }
+
+// LastExpired is the greatest of some names whose row a deadline hides, or "".
+func (v *View) LastExpired(names []string) (last string) {
+	for _, name := range names {
+		if len(v.Head.Expired(record.TypeStream, v.Row(name), record.Write{})) > 0 {
+			last = max(last, name)
+		}
+	}
+	return last
 }
 
 func (r *run) runOnStream(i int) {

@@ -25,6 +25,7 @@ const (
 	TooMuchOldData = "too much old data in these keys"
 	StoreFull      = "the store is full"
 	LostToken      = "session token names lost writes"
+	LostPlace      = "this ID does not say which entries you have had"
 	NothingWritten = "takes a command that writes"
 	HoldsPublish   = "cannot hold a PUBLISH" // only from release 0.4.0
 	TooManyClients = "max number of clients"

@@ -185,8 +185,8 @@ func (h *Head) MayUnlist(earlier *Head) bool {
 		h.deletedAt < earlier.deletedAt || !h.lapsed.Covers(earlier.lapsed) || !earlier.apart.Covers(h.apart) || earlier.MixesEnds && !h.MixesEnds
 }
 
-// Cleared reports whether the key is known to have been deleted, or to have expired.
-func (h *Head) Cleared() bool { return len(h.deleted)+len(h.expired) > 0 }
+// Cleared reports whether the key is known to have been deleted, and to have expired.
+func (h *Head) Cleared() (deleted, expired bool) { return len(h.deleted) > 0, len(h.expired) > 0 }
 
 // Past is all the records that h has seen, also those whose rows it hides.
 func (h *Head) Past() frontier.Frontier { return h.seen }

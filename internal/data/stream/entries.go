@@ -235,11 +235,17 @@ func (add *addition) run(s *stream) {
 	}
 	if !add.timed && !add.asked && !s.AppHasMore {
 		s.lacks(NoRows)
-	} else if !add.timed && (!add.asked || add.rough) { // a trim can be left to a later one, and the entry can wait; see waiting.go
+	} else if !add.timed && (!add.asked || add.rough) { // a trim can be left to a later one, and the entry can wait; see sides.go
 		s.lacks(UsefulRows)
 	}
+	if tail, ok := s.fields(tailRow, 1); ok {
+		s.Since = named(tail[0]).ms
+	}
+	if add.timed {
+		s.Since = min(s.Since, add.ms)
+	}
 	newest, _ := s.newest()
-	if add.as(s, s.ownEnd().next().above(newest)); s.Refusal == "" && add.asked && !s.Behind && add.trim.run(s) > 0 {
+	if add.as(s, s.endForEntry().next().above(newest)); s.Refusal == "" && add.asked && !s.Behind && add.trim.run(s) > 0 {
 		s.Grows = false
 	}
 }
@@ -282,6 +288,7 @@ func unpackAdd(packed []byte) (_ addition, ok bool) {
 
 // OnlyAdds reports whether a packed XADD does right whichever entries its stream has.
 func OnlyAdds(packed []byte) bool {
+	_, packed = CutFollowed(packed)
 	add, _ := unpackAdd(packed)
 	return !add.timed && (!add.asked || add.rough)
 }

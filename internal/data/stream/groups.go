@@ -138,7 +138,8 @@ func (s *stream) move(g *group, to ID) {
 }
 
 // undelivered yields a group's new entries, in order, twice each as giveSome wants them.
-func (s *stream) undelivered(g *group, withWaiting bool) iter.Seq2[ID, ID] {
+// A run must be ready, unless the group has had all that the merge is bringing.
+func (s *stream) undelivered(g *group, hadAhead bool) iter.Seq2[ID, ID] {
 	return func(yield func(ID, ID) bool) {
 		for id := range s.restored(g) {
 			if !yield(id, id) {
@@ -153,7 +154,7 @@ func (s *stream) undelivered(g *group, withWaiting bool) iter.Seq2[ID, ID] {
 			}
 		}
 		for id := range s.firsts {
-			if withWaiting || !s.isBarred(s.graph().byTag[id.tag()]) {
+			if r := s.graph().byTag[id.tag()]; r.ready && !s.awaitsRows(id) || hadAhead && !s.Away {
 				goOn(s.placeIn(g, id.tag()))
 			}
 		}
@@ -193,9 +194,9 @@ func (r *Reading) deliverNew(s *stream) {
 		return
 	}
 	lack := s.mayMiss(g)
-	given := s.giveSome(s.undelivered(g, lack == NoRows), r.count, r.costOfEach(s))
+	given := s.giveSome(s.undelivered(g, s.AppHasMore && lack == NoRows), r.count, r.costOfEach(s))
 	if len(given) == 0 {
-		s.lacks(max(s.Lacks, lack))
+		s.lacks(max(s.Missed, lack))
 	}
 	if s.see(g, r.consumer, len(given) > 0 && !r.noAck); len(given) == 0 {
 		return
@@ -320,7 +321,7 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 			return
 		}
 		if !s.Exists {
-			s.put(tailRow)
+			s.put(tailRow, ID{ms: s.Since}.name())
 		}
 		if isNew && s.SetBy != nil && (atEnd || to != ID{} || generation != "" || s.SetBy(groupRow+name).Seq != 0) {
 			g.rounds = nil

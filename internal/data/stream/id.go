@@ -41,6 +41,8 @@ func beforeRun(tag uint64) ID { return ID{0, tag << numberBits} }
 func (a ID) tag() uint64    { return a.seq >> numberBits }
 func (a ID) number() uint64 { return a.seq & maxNumber }
 
+func (a ID) hasTagOf(b ID) bool { return a.tag() == b.tag() }
+
 func (a ID) numbered(n uint64) ID { return ID{a.ms, a.seq&^maxNumber | n} }
 
 // minted reports whether a host may have given this ID.

@@ -112,7 +112,7 @@ func parseRead(a *arguments) Command {
 				s.list(1)
 				s.give(id)
 			} else {
-				s.Resume, s.Lagging = slices.MaxFunc(append(slices.Concat(s.tips()), ID{}), ID.compare).String(), !s.whole()
+				s.Resume, s.Lagging = s.end().String(), !s.whole()
 			}
 		}
 	}
@@ -124,7 +124,7 @@ func parseRead(a *arguments) Command {
 	if r.grouped {
 		return func(s *stream) { r.deliverAgain(s, cursor) }
 	}
-	return func(s *stream) { s.giveSome(s.following(cursor), r.count, 0) }
+	return func(s *stream) { s.follow(cursor, r.count) }
 }
 
 const (
@@ -179,72 +179,100 @@ func (s *stream) giveSome(entries iter.Seq2[ID, ID], count, costOfEach int) (giv
 	return given
 }
 
-// following yields each entry that a cursor does not stand for, with an ID that stands for it and all before.
+// follow gives each entry that a cursor does not stand for, under an ID that stands for it and all before.
 // That is its own ID, unless it is from another branch of the graph.
-func (s *stream) following(cursor ID) iter.Seq2[ID, ID] {
-	return func(yield func(own, as ID) bool) {
-		at, isPlace := s.locate(cursor)
-		if isPlace {
-			// A spent run need lead nowhere. Its reader has had none of the entries that are left.
-			if end, more := s.walk(at, yield); !more || !s.whole() || !s.isSpent(end) {
-				return
-			}
-			at = ID{}
+func (s *stream) follow(cursor ID, count int) {
+	at, isPlace, isSure := s.locate(cursor)
+	var stop stop
+	entries := func(yield func(own, as ID) bool) { stop = s.following(at, isPlace, yield) }
+	if !isSure {
+		for range entries {
+			s.Refusal = s.unknownRefusal()
+			break
 		}
-		if id, ok := s.firstHeldAfter(at); ok && yield(id, id) {
-			s.walk(id, yield)
-		}
+	} else if len(s.giveSome(entries, count, 0)) > 0 || s.Cramped {
+		return
+	} else if stop.doubted != (ID{}) {
+		s.Refusal = s.renewedRefusal(stop.doubted)
+	} else {
+		s.Withheld = s.withholds(stop.at)
 	}
 }
 
-// walk yields the entries from a place on. It gives the place where they end, and whether yield would take more.
-func (s *stream) walk(at ID, yield func(own, as ID) bool) (end ID, more bool) {
+// A stop is where a reader's way ends for now.
+type stop struct {
+	at      ID
+	full    bool // it takes no more
+	doubted ID   // the way on, if that may give it entries again
+}
+
+func (s *stream) following(at ID, isPlace bool, yield func(own, as ID) bool) stop {
+	if isPlace {
+		// A spent run need lead nowhere. Its reader has had none of the entries that are left.
+		if end := s.walk(at, yield); end.full || end.doubted != (ID{}) || !s.whole() || !s.isSpent(end.at) {
+			return end
+		}
+		at = ID{}
+	}
+	id, ok := s.firstHeldAfter(at)
+	if !ok || !yield(id, id) {
+		return stop{at: at, full: ok}
+	}
+	return s.walk(id, yield)
+}
+
+// walk yields the entries from a place on.
+func (s *stream) walk(at ID, yield func(own, as ID) bool) stop {
 	for {
 		part, isReplay := s.replay(at.numbered(0))
 		if !isReplay {
 			for at = range s.heldAfter(at) {
 				if !yield(at, at) {
-					return at, false
+					return stop{at: at, full: true}
 				}
 			}
-			part.next = s.wayOn(at)
+			if part.next = s.wayOn(at); part.next.after(at) && s.mayRepeat(at, part.next) {
+				return stop{at: at, doubted: part.next}
+			}
 		} else if !s.holdsUpTo(part.to) {
-			return at, true
+			return stop{at: at}
 		} else {
 			for id := range s.inRun(s.replayed(part, at)) {
 				if id.after(part.to) {
 					break
 				} else if !yield(id, at.numbered(id.number())) {
-					return at, false
+					return stop{at: at, full: true}
 				}
 			}
 		}
 		if next := part.next.name(); !part.next.after(at) || !s.has(runRow+next) && !s.has(lateRow+next) {
-			return at, true
+			return stop{at: at}
 		}
 		at = part.next
 	}
 }
 
 // locate gives the place in the graph from which a cursor's reader goes on, or else the ID after which it starts.
-func (s *stream) locate(cursor ID) (_ ID, isPlace bool) {
+// Unless it is sure, the reader may have had some of what follows, or has had entries that no ID here stands for.
+func (s *stream) locate(cursor ID) (_ ID, isPlace, isSure bool) {
 	if !cursor.minted() {
-		return cursor, false
+		return cursor, false, true
 	}
 	last, known := s.lastOf(cursor.tag())
 	switch {
 	case !s.whole() && (known || s.mintedHere(cursor)): // its run may be on its way
-		return cursor, true
+		return cursor, true, true
 	case known: // it is past the last if its reader has crossed a split, or the stream is from a backup
-		return earlier(cursor, last), true
+		return earlier(cursor, last), true, cursor.number() <= last.number() || s.Deleted
 	case s.has(lateRow+cursor.numbered(0).name()) || s.has(runRow+cursor.name()):
-		return cursor, true
+		return cursor, true, true
 	case s.graph().byTag[cursor.tag()] != nil:
-		return s.runs.byTag[cursor.tag()].start, true
-	case s.mintedHere(cursor) && (s.Cleared || s.runs.top.after(cursor)): // all that it stands for is gone, or nothing here tells what that is
-		return ID{}, false
+		return s.runs.byTag[cursor.tag()].start, true, s.Deleted
+	case s.mintedHere(cursor) && (s.Deleted || s.Expired || s.runs.top.after(cursor)): // and otherwise it may be only a moment ahead of this copy
+		oldest, _ := s.oldest()
+		return ID{}, false, s.Deleted || oldest.after(cursor) && (s.Expired || s.beginsAfter(cursor))
 	}
-	return cursor, false
+	return cursor, false, true
 }
 
 func (s *stream) mintedHere(id ID) bool { return id.tag() == newTag(id.tag(), s.Key) }

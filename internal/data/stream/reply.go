@@ -11,8 +11,9 @@ import (
 type Reply struct {
 	Refusal string
 	// These are for a read that has found nothing, and may block.
-	Resume  string // the ID to ask for in the place of $ or +
-	Lagging bool   // a merge may bring entries with no change of the key
+	Resume   string // the ID to ask for in the place of $ or +
+	Lagging  bool   // a merge may bring entries with no change of the key
+	Withheld bool   // the copy has entries that the reader cannot be led to yet
 
 	body []byte
 }
@@ -35,13 +36,13 @@ func (r *Reply) Empty() bool { return len(r.body) == 0 && r.Refusal == "" }
 // Encode is for ReadReply.
 func (r *Reply) Encode() []byte {
 	b := make([]byte, 0, len(r.Refusal)+len(r.Resume)+len(r.body)+4)
-	return append(wire.AppendBool(wire.AppendBytes(wire.AppendBytes(b, r.Refusal), r.Resume), r.Lagging), r.body...)
+	return append(wire.AppendBool(wire.AppendBool(wire.AppendBytes(wire.AppendBytes(b, r.Refusal), r.Resume), r.Lagging), r.Withheld), r.body...)
 }
 
 // ReadReply gives a Reply that points into b.
 func ReadReply(b []byte) Reply {
 	r := wire.NewReader(b)
-	return Reply{r.Text(), r.Text(), r.Bool(), r.Rest()}
+	return Reply{r.Text(), r.Text(), r.Bool(), r.Bool(), r.Rest()}
 }
 
 // Word writes the reply for a client.

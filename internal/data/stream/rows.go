@@ -20,6 +20,8 @@ const (
 	lateRow    = "late "   // and its start; see replay
 	endRow     = "end "    // and a tag: a mark at the run's last entry, once that has been removed
 	tailRow    = "tail"    // the start of the newest run, and who may add to it. Every stream has one
+	sideRow    = "tail "   // and a ticket: the same for a side run, and its keeper; see sides.go
+	expiredRow = "expired" // a mark at the last entry that a deadline has hidden; see doubts.go
 	deletedRow = "deleted" // a mark at the greatest ID that XDEL has removed
 	groupRow   = "group "  // and its name; see group
 	ofGroup    = "of "     // and a group's packed name with any generation, and then one of these:
@@ -82,7 +84,10 @@ type Rows struct {
 	// Holds is nil if the copy has all the rows that its head names. Otherwise it reports whether the copy has
 	// those from the log that wrote one row: up to that row, or onward too.
 	Holds   func(name string, onward bool) bool
-	Cleared bool // the key has been deleted before, or has expired
+	Lacks   func(frontier.Frontier) bool // if Holds is set: the copy lacks what some records have made of the key
+	Merges  bool                         // a merge is bringing some of those
+	Deleted bool                         // the key has been deleted before
+	Expired bool                         // or has expired
 	Now     int64
 
 	// The command may look at so many rows, and give so many bytes. So many others after it want a share.
@@ -97,8 +102,13 @@ type Rows struct {
 	Hidden     func(name string) bool          // for Tend: that row has gone with an earlier stream, and may yet be restored
 	Written    func(name string) bool          // for Tend: that row has a value or a delete
 	Log        uint64                          // names the host's
+	Epoch      uint64                          // and its epoch
+	Since      uint64                          // an earlier stream under this key may have given IDs up to that time
+	Side       Side                            // for an XADD
+	Merging    func(keeper uint64) bool        // for Tend: a merge has yet to bring that one some records
 	Seed       uint64                          // differs for each command in the mesh
 	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups
+	Away       bool                            // if it is Behind: a split holds others back
 	AppHasMore bool                            // if it is Behind: the app's own node has some of those rows
 	Sampled    bool                            // if it is Behind: it has the last entry of each run, whatever it lacks before those
 	Loose      bool                            // its graph may have forked
@@ -127,11 +137,12 @@ type Outcome struct {
 	Reply
 	Event    record.Event // if it has written anything
 	Added    ID           // by an XADD
+	Forked   bool         // it has met a side run, so the next may not simply follow it
 	Looked   int          // at so many rows
 	Awaited  int          // for Tend: so many rows can go once the floor has risen
 	Grows    bool         // a full store must refuse it
 	TooLarge bool         // it must be taken back
-	Lacks    Lack
+	Missed   Lack
 }
 
 // A Lack is what a command has missed by running while its stream is Behind.
@@ -152,7 +163,7 @@ func IsGroups(name string) bool {
 
 // Copied is the value of a row in a copy of its stream.
 func Copied(name string, value []byte) []byte {
-	if name == tailRow { // no host may add to a run that has gone on since
+	if name == tailRow || strings.HasPrefix(name, sideRow) { // no host may add to a run that has gone on since
 		return []byte{}
 	}
 	return value
@@ -166,7 +177,7 @@ func (s *stream) whole() bool { return s.Holds == nil }
 // lacks says what the command is without, if some rows are on their way.
 func (s *stream) lacks(l Lack) {
 	if s.Behind {
-		s.Lacks = l
+		s.Missed = l
 	}
 }
 
@@ -309,7 +320,7 @@ func StartOf(name string) string {
 func Loaded(name string, value []byte) (_ []byte, problem string) {
 	kind, _, _ := strings.Cut(name, " ")
 	switch fields := Unpack(value); {
-	case name == tailRow, name == deletedRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == groupRow, kind+" " == ofGroup:
+	case kind == tailRow, name == deletedRow, name == expiredRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == groupRow, kind+" " == ofGroup:
 	case !named(name).minted() || named(name).name() != name || named(name).ms > maxTime:
 		return nil, "a stream takes only the IDs that Atoll has given"
 	case len(fields) == 0 || len(fields)%2 != 0 || len(value) > MaxEntryBytes:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -21,8 +22,8 @@ type run struct {
 	listed bool   // it has its row. Another island's DEL can leave entries without one
 	before uint64 // how many entries were added before it
 	after  []link
-	waits  bool // see waiting.go
-	had    ID   // see renewed.go
+	waits  bool // see sides.go
+	needs  frontier.Frontier
 
 	// These are set in a graph.
 	last  ID   // the last that it is known to have given
@@ -48,7 +49,8 @@ const (
 
 func (s *stream) run(start ID) *run {
 	fields, ok := s.fields(runRow+start.name(), 1)
-	r := &run{start: start, listed: ok, before: number(fields[0]), waits: fields[len(fields)-1] == waitsMark, had: hadIn(fields[len(fields)-1])}
+	r := &run{start: start, listed: ok, before: number(fields[0])}
+	r.needs, r.waits = needsIn(fields[len(fields)-1])
 	for fields = fields[1:]; len(fields) > 1; fields = fields[2:] {
 		r.after = append(r.after, link{named(fields[0]), named(fields[1])})
 	}
@@ -174,7 +176,7 @@ func (s *stream) addRun(r *run) {
 	if r.spent = s.isSpent(r.last); r.spent || s.whole() {
 		r.ready = true
 	} else if r.listed {
-		r.ready = !slices.ContainsFunc(r.after, func(l link) bool { return !s.holdsUpTo(l.end) })
+		r.ready = s.isShared(runRow+r.start.name()) && !slices.ContainsFunc(r.after, func(l link) bool { return !s.holdsUpTo(l.end) })
 	} else if id, ok := first(s.inRun(r.start)); ok {
 		r.ready = s.Holds(id.name(), false)
 	}
@@ -204,18 +206,20 @@ func (s *stream) reach(r *run) ID {
 	gap := s.search(tag, func(id ID, rank int) bool {
 		return rank >= unheld && id.number()-held.number() != uint64(rank-unheld+1)
 	})
-	return later(s.before(tag, gap), r.start)
+	return later(s.sharedUpTo(s.before(tag, gap)), r.start)
 }
 
 // tips gives the ends of the ready runs that no ready run follows. Those of runs that wait come apart, the earliest first.
-func (s *stream) tips() (tips, waiting []ID) {
+// It takes no account of the runs that have some starts.
+func (s *stream) tips(open []ID) (tips, waiting []ID) {
 	followed := map[uint64]ID{}
 	for _, r := range slices.Backward(s.graph().all) {
-		if !r.ready {
+		if !r.ready || slices.Contains(open, r.start) {
 			continue
 		}
 		switch end := s.reach(r); {
 		case r.spent || !end.after(followed[end.tag()]):
+		case s.awaitsRows(r.start):
 		case r.waits:
 			waiting = slices.Insert(waiting, 0, end)
 		default:
@@ -262,11 +266,13 @@ func (s *stream) begin(tips ...ID) ID {
 	for i := 0; i < len(tips) && len(tips) == 2; i++ {
 		seen := map[uint64]ID{}
 		g.missed(tips[i], seen, nil)
-		s.addExpired(seen)
 		ways[i] = g.missed(tips[1-i], seen, nil)
 		for j := range ways[i] {
 			ways[i][j].start = s.mint()
 		}
+	}
+	if len(tips) == 0 {
+		g.top = later(g.top, ID{ms: s.Since})
 	}
 	r.start = s.mint()
 	for i, tip := range tips {
@@ -276,9 +282,6 @@ func (s *stream) begin(tips ...ID) ID {
 			next, before = part.start, before+part.to.number()-part.from.number()
 		}
 		r.after, r.before = append(r.after, link{tip, next}), max(r.before, before)
-	}
-	if len(tips) == 0 && s.LastExpired != nil {
-		r.had = named(s.LastExpired())
 	}
 	s.putRun(r)
 	return r.start
@@ -291,62 +294,55 @@ func (s *stream) putRun(r *run) {
 		fields = append(fields, l.end.name(), l.via.name())
 	}
 	if r.waits {
-		fields = append(fields, waitsMark)
-	} else if r.had != (ID{}) {
-		fields = append(fields, hadMark+r.had.name())
+		fields = append(fields, waitsField(r.needs))
 	}
 	s.put(runRow+r.start.name(), fields...)
-	s.putTail(r)
 	s.addRun(r)
 }
 
-func (s *stream) putTail(r *run) { s.put(tailRow, r.start.name(), s.owner()) }
+func (s *stream) putTail(start ID) { s.put(tailRow, start.name(), s.owner(s.Log)) }
 
-// owner differs for another log, and for a copy of the stream under another key.
-func (s *stream) owner() string { return decimal(xxh3.HashSeed(s.Key, s.Log)) }
+// owner differs for another log or epoch, and for a copy of the stream under another key.
+func (s *stream) owner(of uint64) string { return decimal(xxh3.HashSeed(s.Key, of)) }
 
-// unite joins the tips, and gives the one that is left, if any.
-func (s *stream) unite() (tips, waiting []ID) {
-	tips, waiting = s.tips()
-	for len(tips) > 1 {
-		tips = append(tips[2:], s.begin(tips[0], tips[1]))
-	}
-	return tips, waiting
-}
-
-// ownRun is the one that this host may add to, or nil. Another island's DEL ends a run, since it may hide the last number.
-func (s *stream) ownRun() *run {
-	if tail, _ := s.fields(tailRow, 2); tail[1] == s.owner() {
-		if r := s.run(named(tail[0])); r.listed {
-			return r
-		}
+// mainRun is the one that this host may add to outside a merge, or nil.
+func (s *stream) mainRun() *run {
+	if tail, _ := s.fields(tailRow, 2); tail[1] == s.owner(s.Log) {
+		return s.run(named(tail[0]))
 	}
 	return nil
 }
 
-// ownEnd is the end of a run of this host's, which readers come to only after all other entries.
-func (s *stream) ownEnd() ID {
-	waits := s.lacksEntries()
-	if r := s.ownRun(); r != nil && r.waits == waits {
-		last, _ := s.lastOf(r.start.tag())
-		if last = later(last, r.start); last.number() < maxNumber && (waits || !s.Loose || s.isOnlyTip(last)) {
-			return last
-		}
+// unite joins the tips, and gives the one that is left, if any. Those that began alike go first, which spares their readers any doubt.
+func (s *stream) unite(open []ID) (tips, waiting []ID) {
+	tips, waiting = s.tips(open)
+	for len(tips) > 1 {
+		i, j := s.alike(tips)
+		joined := s.begin(tips[i], tips[j])
+		tips = append(slices.Delete(slices.Delete(tips, j, j+1), i, i+1), joined)
 	}
-	if waits {
-		return s.beginWaiting()
-	}
-	return s.begin(s.uniteAll()...)
+	return tips, waiting
 }
 
-func (s *stream) isOnlyTip(end ID) bool {
-	return !slices.ContainsFunc(slices.Concat(s.tips()), func(tip ID) bool { return tip.tag() != end.tag() })
+// alike picks two of some tips, with the same roots if any have.
+func (s *stream) alike(tips []ID) (i, j int) {
+	var roots [][]uint64
+	for j := 0; j < len(tips) && len(tips) > 2; j++ {
+		own := s.roots(tips[j])
+		if i := slices.IndexFunc(roots, func(tags []uint64) bool { return slices.Equal(tags, own) }); i >= 0 {
+			return i, j
+		}
+		roots = append(roots, own)
+	}
+	return 0, 1
 }
 
 // forget marks the runs that have become spent. It removes their rows only once every copy has the mark, and so the trims
-// before it: an entry that outlived its run would look new. A run that is kept keeps the ends of those that it follows.
+// before it: an entry that outlived its run would look new. And only once no entry has a lower ID, so that its
+// readers can start again from the first. A run that is kept keeps the ends of those that it follows.
 func (s *stream) forget(tip ID) {
 	g, needed := s.graph(), map[uint64]bool{}
+	oldest, anyLeft := s.oldest()
 	var gone []*run
 	for _, r := range g.all {
 		_, hasEntries := s.LastWith(float64(r.start.tag()))
@@ -355,7 +351,7 @@ func (s *stream) forget(tip ID) {
 		})
 		if end := endRow + decimal(r.start.tag()); r.spent && !s.isSpent(r.last) {
 			s.put(end, record.Lasting+r.last.name()+spentMark)
-		} else if r.spent && len(gone) < maxForgotten && s.Everywhere(end) {
+		} else if r.spent && len(gone) < maxForgotten && s.Everywhere(end) && (!anyLeft || oldest.after(r.last)) {
 			gone = append(gone, r)
 			continue
 		}
@@ -395,14 +391,13 @@ func (s *stream) forget(tip ID) {
 func Tend(rows *Rows) (_ *Outcome, tip uint64) {
 	outcome := Command(func(s *stream) {
 		s.lacks(NoRows)
-		if own := s.ownRun(); s.lacksEntries() {
-			if s.unite(); own != nil && own.waits && s.ownRun().start != own.start {
-				s.putTail(own)
+		open, known := s.closeSides(), len(s.graph().all)
+		s.noteExpired()
+		for _, end := range s.uniteAll(open) {
+			if tip = end.tag(); len(s.graph().all) > known {
+				s.putTail(end)
 			}
-			return
-		}
-		for _, end := range s.uniteAll() {
-			if tip = end.tag(); s.whole() {
+			if s.whole() && s.countUnder(sideRow) == 0 {
 				s.forget(end)
 			}
 		}
@@ -420,5 +415,5 @@ func Loosens(name string, exists, contested bool, tip uint64) bool {
 	} else if tag, ok := strings.CutPrefix(name, endRow); ok {
 		return number(tag) != tip
 	}
-	return strings.HasPrefix(name, runRow) || (!exists || contested) && strings.HasPrefix(name, groupRow) || strings.HasSuffix(name, " "+closedRow)
+	return strings.HasPrefix(name, runRow) || strings.HasPrefix(name, sideRow) || (!exists || contested) && strings.HasPrefix(name, groupRow) || strings.HasSuffix(name, " "+closedRow)
 }

@@ -115,6 +115,14 @@ func (g *Gate) Parts(seen frontier.Frontier) func(key []byte, s record.State) bo
 	}
 }
 
+// Coming is the records that a merge is bringing to the copy.
+func (g *Gate) Coming() frontier.Frontier {
+	if g == nil {
+		return nil
+	}
+	return g.coming
+}
+
 // LacksRows reports whether a copy has the head of a key without all the rows that it names. The key's version
 // would then stand for members that no read here shows, and would not move as they come. seen covers the copy.
 // If so, coming says whether any of them is in reach.

@@ -24,6 +24,7 @@ type step struct {
 	follows frontier.Frontier // likewise; the part of Request.Follows that is coming
 	carries bool
 	carried record.State
+	holding *holding // or nil
 
 	// At the host.
 	recall    *recall     // if its key's history is needed
@@ -36,6 +37,7 @@ type step struct {
 const (
 	stepCarries = 1 << iota
 	stepFollows
+	stepHolds
 	sessionShift = iota
 )
 
@@ -47,11 +49,17 @@ func (s step) append(b []byte) []byte {
 	if len(s.follows) > 0 {
 		head |= stepFollows
 	}
+	if s.holding != nil {
+		head |= stepHolds
+	}
 	if b = wire.AppendUint(wire.AppendUint(s.op.Append(b), uint64(s.writer)), head); s.carries {
 		b = s.carried.Append(b)
 	}
 	if len(s.follows) > 0 {
 		b = s.follows.Append(b)
+	}
+	if s.holding != nil {
+		b = s.holding.append(b)
 	}
 	return b
 }
@@ -67,6 +75,9 @@ func (s *step) read(r *wire.Reader) {
 	}
 	if head&stepFollows != 0 {
 		s.follows = frontier.Read(r)
+	}
+	if head&stepHolds != 0 {
+		s.holding = readHolding(r)
 	}
 }
 

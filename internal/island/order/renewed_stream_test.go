@@ -2,9 +2,7 @@ package order
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -14,12 +12,11 @@ import (
 const streamRenewedAtB = "a XADD old; b meets a; b renews; "
 
 // readersOf runs a story on three sites, which then meet. Each has a reader that reads after its steps, and a fourth comes at the end.
-// It counts the entries that they have missed, though their site never hid them, and those that they have had again.
-func readersOf(story string) (missed, repeated int) {
+// It counts the entries that they have missed, the readers that have had one again with no error first, and those that have had an error.
+func readersOf(story string) (missed, repeated, warned int) {
 	sites, readers := newLogSites(3), make([]follower, 4)
-	known, removed := make([]map[string]bool, 4), make([]map[string]bool, 4)
 	for i := range readers {
-		readers[i].got, known[i], removed[i] = map[string]int{}, map[string]bool{}, map[string]bool{}
+		readers[i].got = map[string]int{}
 	}
 	for step := range strings.SplitSeq(story+"; a meets b; a meets c; a meets b; a meets c; b meets a; c meets a", ";") {
 		words := strings.Fields(step)
@@ -28,52 +25,60 @@ func readersOf(story string) (missed, repeated int) {
 		switch words[1] {
 		case "XADD":
 			s.write("XADD k * n %s", last)
-			known[n][last] = true
 		case "meets":
-			maps.Copy(known[n], known[last[0]-'a'])
 			s.merge(sites[last[0]-'a'].site)
 			s.tidy()
 		default:
 			s.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: map[string]int64{"renews": 999, "expires": 1}[last]})
 		}
-		readers[n].read(s, 0)
-		shown := slices.Collect(maps.Values(s.entries()))
-		for value := range known[n] {
-			removed[n][value] = removed[n][value] || !slices.Contains(shown, value)
+		for readers[n].read(s, 0) {
 		}
 	}
-	readers[3].read(sites[0], 0)
-	for _, value := range sites[0].entries() {
-		for n, reader := range readers {
-			if repeated += max(reader.got[value]-1, 0); reader.got[value] == 0 && !removed[n][value] {
-				missed++
-			}
-		}
+	for readers[3].read(sites[0], 0) {
 	}
-	return missed, repeated
+	for _, reader := range readers {
+		for _, value := range sites[0].entries() {
+			missed += bit(reader.got[value] == 0)
+		}
+		repeated, warned = repeated+bit(reader.repeatedInSilence), warned+bit(reader.warned)
+	}
+	return missed, repeated, warned
 }
 
-func TestEachReaderGetsARenewedStreamsEntriesOnce(t *testing.T) {
-	for _, story := range []string{
-		"a expires; a XADD new",
-		"b XADD south; a XADD north; a expires; a XADD new; b XADD later",
-		"a expires; a XADD new; a expires; a XADD newer",
+func bit(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}
+
+// A reader that has begun anew has the same ID whether it had all of the old entries, some or none. So it is told. The renewing side's is not.
+func TestOnlyAReaderThatMayHaveHadARenewedStreamsEntriesIsWarned(t *testing.T) {
+	for story, want := range map[string]int{
+		streamRenewedAtB + "a expires; a XADD new":                                           1,
+		streamRenewedAtB + "b XADD south; a XADD north; a expires; a XADD new; b XADD later": 1,
+		streamRenewedAtB + "a XADD north; b XADD south":                                      0,
 	} {
-		if missed, repeated := readersOf(streamRenewedAtB + story); missed+repeated > 0 {
-			t.Errorf("%s: %d are missed, and %d repeated", story, missed, repeated)
+		if missed, repeated, warned := readersOf(story); missed+repeated > 0 || warned != want {
+			t.Errorf("%s: %d are missed, %d readers got one again, and %d were warned", story, missed, repeated, warned)
 		}
 	}
 }
 
-// After the first join, one ID stands for the readers of both a and c, and those of c must get the old entry.
-func TestOpenAReaderGetsARenewedStreamsEntriesAgainAfterAThirdStream(t *testing.T) {
-	if missed, repeated := readersOf("c XADD third; " + streamRenewedAtB + "a expires; a XADD new; a meets c"); missed != 0 || repeated != 1 {
-		t.Errorf("%d are missed, and %d repeated: if none are, %s", missed, repeated, ifMended)
+// In the first, one ID stands for the readers of both a and c, and only those of a have had the old entry.
+func TestNoReaderGetsARenewedStreamsEntriesAgainInSilence(t *testing.T) {
+	for _, story := range []string{
+		"c XADD third; " + streamRenewedAtB + "a expires; a XADD new; a meets c",
+		streamRenewedAtB + "a expires; c XADD third; a meets c",
+		streamRenewedAtB + "a expires; a XADD new; a expires; a XADD newer",
+	} {
+		if missed, repeated, _ := readersOf(story); missed+repeated > 0 {
+			t.Errorf("%s: %d are missed, and %d readers got one again", story, missed, repeated)
+		}
 	}
 }
 
-// Its ID is then also that of a reader that has had the old entry, and must not get it again.
-func TestOpenAReaderThatWasBehindMissesWhatARenewalBringsBack(t *testing.T) {
+func TestAReaderThatWasBehindGetsWhatARenewalBringsBack(t *testing.T) {
 	sites, reader := newLogSites(2), follower{got: map[string]int{}}
 	a, b := sites[0], sites[1]
 	a.write("XADD k * n read")
@@ -86,15 +91,32 @@ func TestOpenAReaderThatWasBehindMissesWhatARenewalBringsBack(t *testing.T) {
 	reader.read(a, 0)
 	a.merge(b.site)
 	a.tidy()
-	reader.read(a, 0)
-	if len(a.entries()) != 3 || !maps.Equal(reader.got, map[string]int{"read": 1, "new": 1}) {
-		t.Errorf("of %v the reader got %v: if that is each once, %s", a.entries(), reader.got, ifMended)
+	if reader.read(a, 0); len(a.entries()) != 3 || reader.got["unread"] != 1 || reader.got["new"] != 1 || reader.repeatedInSilence {
+		t.Errorf("of %v the reader got %v; it was warned: %v", a.entries(), reader.got, reader.warned)
+	}
+}
+
+func TestAReaderThatCrossesASplitIsWarned(t *testing.T) {
+	for _, from := range []int{0, 1} { // the first goes on with its run, and the second begins one
+		sites, reader := newLogSites(2), follower{got: map[string]int{}}
+		sites[0].write("XADD k * n both")
+		sites[1].merge(sites[0].site)
+		sites[from].write("XADD k * n first")
+		reader.read(sites[from], 0)
+		other := sites[1-from]
+		if reader.read(other, 0) || reader.warned {
+			t.Errorf("at a site that is only behind, the reader got %v; it was warned: %v", reader.got, reader.warned)
+		}
+		other.write("XADD k * n second")
+		if reader.read(other, 0); !reader.warned || reader.got["second"] != 1 {
+			t.Errorf("the reader got %v; it was warned: %v", reader.got, reader.warned)
+		}
 	}
 }
 
 // Site a joins two streams under the head of one, which then turns out to have expired. It must join the rest under another.
 func TestAStreamIsJoinedAgainOnceItsJoinHasExpired(t *testing.T) {
-	if missed, _ := readersOf("b XADD kept; a XADD gone; a expires; c meets a; c XADD new"); missed > 0 {
+	if missed, _, _ := readersOf("b XADD kept; a XADD gone; a expires; c meets a; c XADD new"); missed > 0 {
 		t.Errorf("%d are missed", missed)
 	}
 }
@@ -107,8 +129,8 @@ func TestNoReaderMissesAnEntryOfAStreamThatExpires(t *testing.T) {
 			add := fmt.Sprint("XADD e", n)
 			steps = append(steps, fmt.Sprintf("%c %s", 'a'+r.IntN(3), []string{add, add, add, "meets a", "meets b", "meets c", "renews", "expires"}[r.IntN(8)]))
 		}
-		if missed, _ := readersOf(strings.Join(steps, "; ")); missed > 0 {
-			t.Errorf("%s: %d are missed", strings.Join(steps, "; "), missed)
+		if missed, repeated, _ := readersOf(strings.Join(steps, "; ")); missed+repeated > 0 {
+			t.Errorf("%s: %d are missed, and %d readers got one again", strings.Join(steps, "; "), missed, repeated)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
+	"atoll/internal/data/stream"
 	"atoll/internal/island/credit"
 	"atoll/internal/storage/replica"
 )
@@ -29,6 +30,8 @@ type RequesterConfig struct {
 	Doubts  Doubts
 	// SendUp sends msg towards the elected node.
 	SendUp func(now time.Duration, msg []byte)
+	// Lacks is as a host's, for this node's copy.
+	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
 	// Saved, if set, hears of each request that is about to get that answer.
 	Saved func(ops []record.Op, results []record.Result)
 	// GoesBack, if set, reports whether a request needs more than the host holds and can ask for.
@@ -51,6 +54,7 @@ type Requester struct {
 	open, openBytes int // unanswered requests
 	Floors          Floors
 	offsite         offsite
+	LastEntries     stream.LastEntries
 
 	sender
 	now     time.Duration // of the last Step
@@ -138,6 +142,8 @@ type Route struct {
 	// HostHolds is what the host has at the least.
 	HostHolds frontier.Frontier
 	Coming    Coming
+	// Unmerged is the records of the island that a merge has yet to bring to this node.
+	Unmerged frontier.Frontier
 	// Offsite says that an OK must wait until another site has the write.
 	Offsite bool
 }
@@ -176,6 +182,11 @@ func (q *Requester) answerFrom(now time.Duration, c *call, o Outcome, batch fron
 		if q.allowances.add(c.Writer, -c.size); o.Fate == Saved {
 			if q.allowances.saved += c.size; q.Saved != nil {
 				q.Saved(c.Ops, o.Results)
+			}
+		}
+		for key, reply := range AddedEntries(c.Ops, o) {
+			if c.Writer == q.Floors.Own {
+				q.LastEntries.Note(key, reply, false)
 			}
 		}
 		q.Floors.Note(c.cameAt, q.now, c.session(), c.Ops, o)

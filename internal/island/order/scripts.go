@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"slices"
 
 	"atoll/internal/data/record"
@@ -81,6 +82,9 @@ func (s *sequencer) runInScript(script *step, declared []step, ops []record.Op) 
 		op.Derive()
 		op.Several = op.Several || op.Kind.ChangesValue() && declared[0].op.Several
 		steps[i] = step{op: op, writer: script.writer, completed: script.completed, unnamed: true}
+		if at := slices.IndexFunc(declared, func(st step) bool { return bytes.Equal(st.op.Key, op.Key) }); at >= 0 {
+			steps[i].holding = declared[at].holding
+		}
 	}
 	if !s.knows(steps) {
 		s.veto = record.Unmerged

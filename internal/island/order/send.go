@@ -36,8 +36,9 @@ type sender struct {
 	round      uint64 // rises with each question and receipt; only this one's receipt counts
 	unsent     uint64 // the number of the next request to send
 	askAt      time.Duration
-	asks       int     // since the last answer
-	coming     *Coming // the Route's, or nil if that has no records
+	asks       int               // since the last answer
+	coming     *Coming           // the Route's, or nil if that has no records
+	unmerged   frontier.Frontier // the Route's
 
 	ordinaryBytes int // sent so far, by Cost
 }
@@ -172,6 +173,7 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 	} else if q.coming == nil || !q.coming.equal(route.Coming) {
 		q.coming = new(route.Coming)
 	}
+	q.unmerged = route.Unmerged
 	hostHolds := route.HostHolds.Union(s.own)
 	merging := !hostHolds.Covers(q.Replica.Seen())
 	for s.open < maxSentRequests && s.bytes < maxSentBytes {
@@ -234,9 +236,12 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {
 	b := wire.AppendUint(make([]byte, 0, c.size), uint64(len(c.Ops)))
 	for i := range c.Ops {
-		st := step{op: c.Ops[i], writer: c.Writer}
+		st := step{op: c.Ops[i], writer: c.Writer, holding: q.holdingFor(&c.Ops[i], q.unmerged, merging)}
 		if st.op.Pace = record.BySize; st.op.Kind == record.Guard {
 			q.addNotes(&st.op, merging)
+		}
+		if st.op.Kind == record.AddEntry && c.Writer == q.Floors.Own {
+			st.op.Value = q.LastEntries.Follow(st.op.Key, st.op.Value, st.holding != nil)
 		}
 		if c.Carried != nil {
 			st.carried = c.Carried[i]

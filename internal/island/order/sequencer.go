@@ -76,6 +76,8 @@ type sequencer struct {
 	// Lacks gives those of some records that may have changed a key, and that the host is without: in the island, and out of it.
 	// It must be set if Scout is.
 	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
+	// Merging, which may be nil, reports whether a merge has yet to bring a keeper some records.
+	Merging func(keeper record.Writer) bool
 	// Forgone, which may be nil, gives those that are out of the island or have been written off.
 	Forgone func(key []byte, records frontier.Frontier) frontier.Frontier
 	// Meeting, which may be nil, reports whether the store may have part of a log whose rest no request can name yet.

@@ -53,8 +53,13 @@ func TestAReaderGetsOneWritersEntriesInOrderThroughMerges(t *testing.T) {
 					follow(1, far)
 				default:
 					added++
-					if at.write("XADD k * n %d", added); at.veto == unfetched { // as a host's queue would, though the fetch never ends
-						at.write("XADD k * n %d", added)
+					add := func() { // its keeper is the far site's
+						st := step{op: streamOp(fmt.Sprint("XADD k * n ", added)), holding: &holding{held: far.held}}
+						at.now += time.Second
+						*at.all = append(*at.all, at.doSteps([]step{st}))
+					}
+					if add(); at.veto == unfetched { // as a host's queue would, though the fetch never ends
+						add()
 					}
 				}
 			}

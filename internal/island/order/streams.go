@@ -1,6 +1,8 @@
 package order
 
 import (
+	"iter"
+
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -19,18 +21,19 @@ const maxStreamEnds = 1 << 12
 // runOnStream runs an AddEntry or an OnStream.
 func (s *sequencer) runOnStream(st *step) record.Result {
 	end, isWhole := s.streamEnds[string(st.op.Key)], true
+	after, command := stream.CutFollowed(st.op.Value)
 	result, outcome := s.inStream(st, func(o *opened) *stream.Outcome {
-		if st.op.Kind == record.AddEntry && end != nil && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
+		if st.op.Kind == record.AddEntry && end != nil && len(s.lackedBy(st, o.head.Live)) == 0 && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
 			put := func(name string, value []byte) { s.putRow(st, name, value, record.ByWeight) }
-			if outcome := stream.AddNext(st.op.Value, end.id, &stream.Rows{Now: s.clock.Now, Bytes: MaxToldBytes, Put: put}); outcome != nil {
+			if outcome := stream.AddNext(command, end.id, &stream.Rows{Now: s.clock.Now, Bytes: MaxToldBytes, Put: put}); outcome != nil {
 				return outcome
 			}
 		}
 		_, rows := s.rowsOf(st, o.head)
-		isWhole = rows.Holds == nil && !rows.Behind
-		return stream.Run(st.op.Value, rows)
+		isWhole, rows.Side.After = rows.Holds == nil && !rows.Behind, after
+		return stream.Run(command, rows)
 	})
-	if isWhole && outcome != nil && outcome.Added != (stream.ID{}) {
+	if isWhole && outcome != nil && outcome.Added != (stream.ID{}) && !outcome.Forked {
 		if end == nil {
 			if end = new(streamEnd); s.streamEnds == nil || len(s.streamEnds) >= maxStreamEnds {
 				s.streamEnds = map[string]*streamEnd{}
@@ -49,9 +52,21 @@ func (s *sequencer) runOnStream(st *step) record.Result {
 	return result
 }
 
+// AddedEntries yields the key and the reply of each XADD that a request has saved.
+func AddedEntries(ops []record.Op, o Outcome) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, reply []byte) bool) {
+		for i := range min(len(ops), len(o.Results)) {
+			if ops[i].Kind == record.AddEntry && o.Fate == Saved && !yield(ops[i].Key, o.Results[i].Old) {
+				return
+			}
+		}
+	}
+}
+
 func (s *sequencer) tendStream(st *step) record.Result {
 	result, _ := s.inStream(st, func(o *opened) *stream.Outcome {
 		v, rows := s.rowsOf(st, o.head)
+		rows.Merging = func(keeper uint64) bool { return s.Merging != nil && s.Merging(record.Writer(keeper)) }
 		outcome, _ := v.Tend(rows, s.turns.under)
 		return outcome
 	})
@@ -74,7 +89,7 @@ func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (r
 	outcome := command(o)
 	// An empty stream stays. And the head is tied only by other keys: a reader copes with any part of a stream.
 	o.added, o.event, o.step.op.Several = true, outcome.Event-record.EntryAdded, st.op.Several
-	switch outcome.Lacks {
+	switch outcome.Missed {
 	case stream.NeededRows:
 		s.needWhole(st.op.Key, o.state)
 	case stream.NewestRow:
@@ -102,15 +117,24 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		draft, w = s.draftOf(key, &head), s.wholeness(key, &head)
 	}
 	v := s.viewOfStream(st, &head, draft, w)
+	var side stream.Side
+	if st.op.Kind == record.AddEntry {
+		side = s.sideOf(st, &head, draft, v)
+	}
 	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(streamSteps), Bytes: MaxToldBytes - s.told}, s.clock.Now)
 	if st.op.Kind == record.OnStream { // the later of two islands' deliveries wins, and that must be the session's next
 		rows.Now -= s.turns.pastTop(key)
 	}
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
+	rows.Epoch, rows.Side, rows.Since = uint64(s.tag), side, uint64(max(s.clock.Now, 0))
+	if len(head.Past()) == 0 { // any earlier stream has been freed
+		rows.Since = min(rows.Since, uint64(max(s.turns.under.Times[0], 0)))
+	}
 	rows.Behind, rows.Removable, rows.Earlier = w == merging, s.removable(key), s.streamGave
 	if rows.Loose = st.op.Kind == record.AddEntry && s.store.IsLoose(key); rows.Behind {
-		coming, _ := s.lacked(key, &head)
+		coming, away := s.lacked(key, &head)
 		f := s.fetches.byKey[string(key)]
+		rows.Away = len(away) > 0
 		rows.AppHasMore = len(coming) > 0 && (st.completed == nil || !st.completed.All.Covers(coming))
 		rows.Sampled = f.hasSampled(coming) && (f.All || f.most == briefFetch)
 		rows.Coming = func(name string) bool {
@@ -130,14 +154,44 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	}
 	rows.Put = func(name string, value []byte) { put(name, value, record.ByWeight) }
 	rows.PutAs, rows.SetBy = put, func(name string) frontier.Dot { return v.Row(name).SetBy() }
-	rows.LastExpired = func() string {
-		name := s.store.LastRow(key, record.TypeStream, stream.PastEntries) // the store may have yet to hear of the expiry
-		if name == "" || len(head.Expired(record.TypeStream, v.Row(name), record.Write{})) == 0 {
-			return ""
-		}
-		return name
-	}
+	rows.LastExpired = func() string { return v.LastExpired(s.store.LastRows(key, record.TypeStream, stream.PastEntries)) }
 	return v, rows
+}
+
+// sideOf describes the keeper that has sent an XADD, and narrows v to what both it and the host have.
+func (s *sequencer) sideOf(st *step, head *record.Head, draft *draftIndex, v *collection.View) stream.Side {
+	side := stream.Side{Ticket: s.ticket, Writer: uint64(st.writer)}
+	if v.Lacks == nil && st.holding == nil {
+		return side
+	}
+	var unindexed frontier.Frontier
+	if v.Lacks != nil { // and else a fetch has brought the rows of any that are coming
+		unindexed = s.unindexed(st.op.Key, head, draft)
+	}
+	side.Has = head.Live.Minus(s.shared).Minus(s.own)
+	if st.holding != nil {
+		side.Keeper, side.Has = uint64(st.holding.keeper), side.Has.Intersect(st.holding.held)
+	} else {
+		coming, away := s.lacked(st.op.Key, head)
+		side.Has = side.Has.Minus(coming).Minus(away)
+	}
+	lacked := s.lackedBy(st, head.Live)
+	side.Ahead, side.Lacks = side.Has.Intersect(unindexed), lacked.Minus(unindexed)
+	v.Lacks = lacksAnyOf(lacked.Union(unindexed))
+	return side
+}
+
+func lacksAnyOf(missing frontier.Frontier) func(frontier.Frontier) bool {
+	return func(records frontier.Frontier) bool { return len(missing.Intersect(records)) > 0 }
+}
+
+// unindexed is the records whose rows a draft may be without.
+func (s *sequencer) unindexed(key []byte, head *record.Head, draft *draftIndex) frontier.Frontier {
+	coming, away := s.lacked(key, head)
+	if draft.partial {
+		return coming.Union(away).Union(head.Live.Minus(draft.stored.Live).Minus(s.from(1)))
+	}
+	return coming.Union(away)
 }
 
 func (s *sequencer) putRow(st *step, name string, value []byte, how record.Merging) {
@@ -167,12 +221,7 @@ func (s *sequencer) viewOfStream(st *step, head *record.Head, draft *draftIndex,
 		return head.Shown(record.TypeStream, state(name, w == merging && usesGroup(st, name))).Value(nil)
 	}
 	if w != whole {
-		coming, away := s.lacked(key, head)
-		missing := coming.Union(away)
-		if draft.partial {
-			missing = missing.Union(head.Live.Minus(draft.stored.Live).Minus(s.from(1)))
-		}
-		v.Lacks = func(records frontier.Frontier) bool { return len(missing.Intersect(records)) > 0 }
+		v.Lacks = lacksAnyOf(s.unindexed(key, head, draft))
 	}
 	return v
 }

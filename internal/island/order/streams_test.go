@@ -112,10 +112,20 @@ type follower struct {
 	cursor string
 	got    map[string]int
 	fell   bool
+
+	warned, repeatedInSilence bool // it does as an error says
 }
 
+var wayOn = regexp.MustCompile(`[Gg]o on from (\S+)`)
+
 func (f *follower) read(s logSite, count int) (any bool) {
-	for id, value := range entriesIn(s.read("XREAD COUNT %d STREAMS k %s", count, cmp.Or(f.cursor, "0"))) {
+	reply := s.read("XREAD COUNT %d STREAMS k %s", count, cmp.Or(f.cursor, "0"))
+	if way := wayOn.FindStringSubmatch(strings.Join(reply, " ")); way != nil {
+		f.cursor, f.warned = way[1], true
+		return f.read(s, count)
+	}
+	for id, value := range entriesIn(reply) {
+		f.repeatedInSilence = f.repeatedInSilence || f.got[value] > 0 && !f.warned
 		f.fell = f.fell || id <= f.cursor
 		f.cursor, any = id, true
 		if f.got[value]++; !slices.Contains(s.read("XRANGE k %s %[1]s", id), value) {
@@ -219,8 +229,11 @@ func TestEveryReaderGetsEveryEntryOfAStream(t *testing.T) {
 					t.Fatalf("seed %d: reader %d has missed %s, and is at %s", seed, i, id, f.cursor)
 				}
 			}
-			if stays && (slices.Max(slices.AppendSeq([]int{1}, maps.Values(f.got))) > 1 || f.fell && !removes && !deletes) {
-				t.Fatalf("seed %d: reader %d got %v; its IDs fell: %v", seed, i, f.got, f.fell)
+			if stays && (f.warned || slices.Max(slices.AppendSeq([]int{1}, maps.Values(f.got))) > 1 || f.fell && !removes && !deletes) {
+				t.Fatalf("seed %d: reader %d got %v; its IDs fell: %v; it was warned: %v", seed, i, f.got, f.fell, f.warned)
+			}
+			if f.repeatedInSilence && !removes && !deletes {
+				t.Fatalf("seed %d: reader %d got %v, with no error", seed, i, f.got)
 			}
 		}
 		for consume(sites[0], 0) {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 )
 
@@ -14,6 +15,16 @@ func (n *Node) coming() order.Coming {
 	// What is due here may be exempt at the host, which then does not wait for it.
 	unexcused := all.Intersect(n.barrier.Unexcused())
 	return order.Coming{All: all, Unexcused: unexcused, Young: all.Minus(unexcused).Minus(n.barrier.Exempt())}
+}
+
+// isMerging reports whether a keeper says that it lacks records of earlier epochs.
+func (n *Node) isMerging(keeper record.Writer) bool {
+	for node := range n.barrier.Awaiting {
+		if record.WriterOf(node) == keeper {
+			return true
+		}
+	}
+	return false
 }
 
 // learned wakes the requests that wait for a key's state.

@@ -235,7 +235,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 }
 
 func (n *Node) wireDataPath(now time.Duration) {
-	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp, Saved: n.noteShownRows, GoesBack: n.goesBackOnRows})
+	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp, Lacks: n.lacks, Saved: n.noteShownRows, GoesBack: n.goesBackOnRows})
 	n.requester.Floors.Own = n.writer
 	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
 		Owed: n.readsWaitFor, Synced: n.standbyHas, Above: n.comesFromAbove})

@@ -202,6 +202,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 		RoundTrip: n.route.roundTrip,
 		HostHolds: n.barrier.HostHolds(),
 		Coming:    n.coming(),
+		Unmerged:  n.barrier.Unmerged(n.replica.Held()),
 		Offsite:   len(n.offsite.awaited) > 0,
 	})
 	if n.route.moved {

@@ -340,25 +340,6 @@ func (s *Store) MemberCount(key []byte, head *record.Head) int {
 	return 0
 }
 
-// LastRow is the greatest name, up to one, of a key's shown or hidden rows of a type, or "".
-func (s *Store) LastRow(key []byte, t record.Type, upTo string) (last string) {
-	defer s.mu.read().RUnlock()
-	look := func(index *collection.Index) {
-		for name := range index.DownFrom(upTo) {
-			last = max(last, name)
-			break
-		}
-	}
-	m := s.collections.byKey[string(key)]
-	if m != nil && m.head.Type == t {
-		look(&m.shown)
-	}
-	if m != nil && m.extras != nil {
-		look(&m.hidden[t])
-	}
-	return last
-}
-
 // Beaten lists the rows that a key's head Beats, as far as their keys fit in size.
 func (s *Store) Beaten(key []byte, size int) (rows [][]byte, all bool) {
 	defer s.mu.read().RUnlock()

@@ -1,0 +1,97 @@
+package stream
+
+import (
+	"slices"
+
+	"atoll/internal/data/phrase"
+)
+
+// An ID can fail to say which entries its reader has had. The reader is then told so, and how to go on.
+// See journal/decisions/stream-readers.md.
+
+// PastEntries is above the name of every entry, and below all others.
+const PastEntries = ":"
+
+// noteExpired marks the last entry that a deadline hides. Readers pass over those, and another island's renewal may bring them back.
+func (s *stream) noteExpired() {
+	if s.LastExpired != nil {
+		s.raise(expiredRow, named(s.LastExpired()))
+	}
+}
+
+// mayRepeat reports whether the way from the end of a run gives entries that have come back, to a reader that may have had them.
+// Such a reader has begun anew while they were hidden, and so in a first run that they do not follow.
+func (s *stream) mayRepeat(end, way ID) bool {
+	part, ok := s.replay(way)
+	if !ok {
+		return false
+	}
+	expired, _ := s.mark(expiredRow)
+	for ; ok && expired != (ID{}) && part.next.after(part.start); part, ok = s.replay(part.next) {
+		id, has := first(s.inRun(part.from))
+		if !has || id.after(earlier(part.to, expired)) {
+			continue
+		}
+		ofEntries := s.roots(part.to)
+		if slices.ContainsFunc(s.roots(end), func(tag uint64) bool { return !slices.Contains(ofEntries, tag) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// roots gives the tags of the first runs of all that an ID stands for.
+func (s *stream) roots(at ID) (tags []uint64) {
+	g, seen := s.graph(), map[uint64]ID{}
+	g.missed(at, seen, nil)
+	for tag := range seen {
+		if r := g.byTag[tag]; r == nil || len(r.after) == 0 {
+			tags = append(tags, tag)
+		}
+	}
+	slices.Sort(tags)
+	return tags
+}
+
+// beginsAfter reports whether an ID is older than a run that follows no other here. It is then of a run that has been forgotten, or of an earlier stream.
+func (s *stream) beginsAfter(id ID) bool {
+	g := s.graph()
+	return slices.ContainsFunc(g.all, func(r *run) bool {
+		return r.start.after(id) && !slices.ContainsFunc(r.after, func(l link) bool { return g.byTag[l.end.tag()] != nil && g.byTag[l.end.tag()].listed })
+	})
+}
+
+func (s *stream) renewedRefusal(way ID) string {
+	return s.lostPlace("another island has brought back entries that had expired. Go on from " + way.String() + " to get them all, some perhaps again")
+}
+
+func (s *stream) unknownRefusal() string {
+	return s.lostPlace("it may be from another island, or newer than a backup. Wait for the merge, or go on from 0 and get some entries again")
+}
+
+func (s *stream) lostPlace(why string) string {
+	return "ERR " + phrase.LostPlace + " of '" + string(s.Key) + "': " + why
+}
+
+// withholds reports whether the copy has entries that a reader at the end of its way has yet to be led to.
+// Those that a split keeps from their place do not count, since each side of one serves what it has.
+func (s *stream) withholds(end ID) bool {
+	if newest, _ := s.newest(); s.whole() && !newest.after(end) && s.countUnder(sideRow) == 0 {
+		return false
+	}
+	g, seen := s.graph(), map[uint64]ID{}
+	isPlace := g.byTag[end.tag()] != nil
+	if isPlace {
+		g.missed(end, seen, nil)
+	} else if part, ok := s.replay(end.numbered(0)); ok {
+		return s.Merges && !s.holdsUpTo(part.to)
+	}
+	return slices.ContainsFunc(g.all, func(r *run) bool {
+		had := later(seen[r.start.tag()], beforeRun(r.start.tag()))
+		if !isPlace {
+			had = s.lastUpTo(r.start.tag(), end)
+		}
+		id, has := first(s.inRun(had))
+		return has && (s.Merges || s.holdsUpTo(id) && !s.awaitsRows(id))
+	})
+}

@@ -107,7 +107,7 @@ func (c *checker) log(k *key) {
 	for _, o := range k.ops {
 		if o.Cmd == "xadd" && o.live() {
 			adds[o.Arg] = o
-		} else if o.Cmd == "xread" && o.Status == ok {
+		} else if o.Cmd == "xread" && (o.Status == ok || o.Status == unmet) {
 			readers[o.Reader] = append(readers[o.Reader], o)
 		}
 	}
@@ -129,33 +129,35 @@ func (c *checker) log(k *key) {
 	c.consumers(k, ids)
 }
 
-// follower checks that a reader gets each entry in time, once, and in its epoch's order. ids has the final entries' IDs.
+// follower checks that a reader gets each entry in time, once, and in its writer's order. Outside a merge, that is also its epoch's.
+// ids has the final entries' IDs.
 func (c *checker) follower(reads []*op, adds map[string]*op, ids map[string]string) {
-	got, latest := map[string]int{}, map[string]string{} // the first read of each value; the last ID of each epoch
-	pass := map[string]bool{}                            // what it has got since it last may have begun again
-	var source *op                                       // the read that gave the last ID
-	for i, r := range reads {
-		if len(r.IDs) == 0 {
+	got := map[string]int{}                                 // the read of each value
+	ofEpoch, ofWriter := map[string]string{}, map[int]*op{} // the last
+	var source *op                                          // the read that gave the last ID
+	var answered []*op
+	for _, r := range reads {
+		if r.Status == unmet {
+			c.expect("follow", c.mayNotKnow(r, source), r, "does not know the ID of", source)
 			continue
 		}
 		last := r.If
-		if (pass[r.List[0]] || compareIDs(r.IDs[0], last) <= 0 || source != nil && source.Node != r.Node) && c.mayNotKnow(r, source) {
-			clear(pass)
-			last = "0"
-		}
 		for j, value := range r.List {
-			c.expect("follow", ids[value] != "" && !pass[value] && compareIDs(r.IDs[j], last) > 0, value, "is lost, repeated or under a lower ID in", r, "after", source)
-			pass[value], last = true, r.IDs[j]
-			if _, again := got[value]; again {
-				continue
-			}
-			got[value] = i
+			_, again := got[value]
+			c.expect("follow", ids[value] != "" && !again && compareIDs(r.IDs[j], last) > 0, value, "is lost, repeated or under a lower ID in", r, "after", source)
+			got[value], last = len(answered), r.IDs[j]
 			if w := adds[value]; w != nil && w.Epoch != "" {
-				c.expect("follow", compareIDs(w.Value, latest[w.Epoch]) > 0, w, "comes after", latest[w.Epoch], "in", r)
-				latest[w.Epoch] = w.Value
+				c.expect("follow", ofWriter[w.Session] == nil || ofWriter[w.Session].Start < w.Start, w, "comes after", ofWriter[w.Session], "in", r)
+				c.expect("follow", compareIDs(w.Value, ofEpoch[w.Epoch]) > 0 || c.unmerged(w.Start, w.End), w, "comes after", ofEpoch[w.Epoch], "in", r)
+				ofEpoch[w.Epoch], ofWriter[w.Session] = w.Value, w
 			}
 		}
-		source = r
+		if answered = append(answered, r); len(r.IDs) > 0 {
+			source = r
+		}
+	}
+	if reads = answered; len(reads) == 0 {
+		return
 	}
 	for value := range ids {
 		i, found := got[value]

@@ -1,6 +1,6 @@
 # A split that cuts a merge short can swap one writer's entries
 
-**Found by** a model-run tester of the core. 0.4.0 has it too. **It is partly open.**
+**Found by** a model-run tester of the core. 0.4.0 has it too. The rest, which this page leaves open, was [fixed later](../decisions/stream-readers.md).
 
 **How it shows.** A far app adds entry 2 in a split, and 3 under the common host, before the merge has brought 2. A second split follows. The host's side reads 3, and gets 2 only at the next heal. In that next merge the writer's own group can get the newer entry first too, probably for the same reason.
 

@@ -1,6 +1,6 @@
-# A renewed stream's reader got its entries again (partly open)
+# A renewed stream's reader got its entries again
 
-**Found by** a model-run tester of streams.
+**Found by** a model-run tester of streams. The fix below was [replaced later](../decisions/stream-readers.md).
 
 **How it showed.** A stream expired in the north and began again, while the south renewed it. After the merge the north's reader got the old entries a second time.
 

@@ -206,11 +206,6 @@ func (h *Head) Due() (due int64) {
 	return due
 }
 
-// Cleared reports whether the key is known to have been deleted, or to have expired.
-func (h *Head) Cleared() bool {
-	return len(h.removals) > 0 || slices.ContainsFunc(h.lives, func(l headLife) bool { return !l.runs() })
-}
-
 // Past is all the records that h has seen, also those whose rows it hides.
 func (h *Head) Past() frontier.Frontier { return h.past }
 

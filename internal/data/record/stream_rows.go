@@ -12,7 +12,7 @@ import (
 // Lasting is the weight of a delete. So it beats a value that starts with a digit, and loses to one that starts with this.
 const Lasting = ">"
 
-// A Merging says how a write to a row of a stream meets another island's. All but the first need feature level 2.
+// A Merging says how a write to a row of a stream meets another island's.
 type Merging uint8
 
 // The ways to merge.
@@ -47,4 +47,9 @@ func (s *Sibling) weight() []byte {
 		return []byte(Lasting)
 	}
 	return s.base.value
+}
+
+// Cleared reports whether a key is known to have been deleted, and to have expired.
+func (h *Head) Cleared() (deleted, expired bool) {
+	return len(h.removals) > 0, slices.ContainsFunc(h.lives, func(l headLife) bool { return !l.runs() })
 }

@@ -194,7 +194,7 @@ func (s *Server) ceilingAt(now time.Duration) int64 {
 // sessionID makes the session's ID when a token first needs it.
 func (c *conn) sessionID() uint64 {
 	if c.taken.ID == 0 {
-		c.taken.ID = session.SealableID(rand.Uint64())
+		c.taken.ID = session.NewID(rand.Uint64())
 	}
 	return c.taken.ID
 }

@@ -16,7 +16,7 @@ func (p *port) forkIfOvertaken(answer http.Header, r *http.Request, err error) {
 		return
 	}
 	if token, mesh, err := tokens.Parse([]byte(answer.Get(sessionHeader))); err == nil && !p.mayHaveAwaited(token.Floor) {
-		answer.Set(sessionHeader, string(token.Fork(tokens.SealableID(rand.Uint64()), p.Ceiling()).Text(mesh)))
+		answer.Set(sessionHeader, string(token.Fork(tokens.NewID(rand.Uint64()), p.Ceiling()).Text(mesh)))
 	}
 }
 

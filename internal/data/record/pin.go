@@ -36,15 +36,26 @@ func comparePins(a, b pin) int {
 	return cmp.Or(compareClaims(a.Claim, b.Claim), cmp.Compare(a.kind, b.kind))
 }
 
-// covers reports whether a write may be the one in doubt. One with no token has only its node to go by.
+// Nameless is the Author of a pin on a node's writes that came with no token. With no Author, it is on all of the node's writes.
+const Nameless = parked
+
+// covers reports whether a write may be the one in doubt.
 func (c Claim) covers(by signer) bool {
-	if by.stamp == 0 || by.stamp >= c.Floor {
+	switch {
+	case by.stamp == 0 || by.stamp >= c.Floor:
 		return false
+	case c.Author == 0, c.Author == Nameless && by.author == 0:
+		return c.Node == by.node
 	}
-	if c.Author != 0 && by.author != 0 {
-		return c.Author.is(by.author)
+	return c.Author.is(by.author)
+}
+
+// mayHaveBegun is covers for a cell that begins a life. A count from nothing names only its node.
+func (c Claim) mayHaveBegun(a *Sibling) bool {
+	if !a.base.exists {
+		c.Author = 0
 	}
-	return c.Node == by.node
+	return c.covers(a.signer())
 }
 
 func (ps pins) cover(by signer) bool {
@@ -77,7 +88,7 @@ func (ps pins) after(op *Op, kept timer, all timers) pins {
 		own.kind = afterRetime
 	case op.Kind == Incr:
 		own.kind, own.counted = afterCount, op.now
-	case op.Merging != Amends:
+	case !op.Merging.Pins():
 		own.values = op.Floor
 	}
 	var next pins
@@ -90,7 +101,9 @@ func (ps pins) after(op *Op, kept timer, all timers) pins {
 		}
 	}
 	for _, own.Claim = range op.Doubts {
-		next = next.join(pins{own})
+		capped := own
+		capped.values = min(own.values, own.Floor)
+		next = next.join(pins{capped})
 	}
 	return next
 }

@@ -21,7 +21,11 @@ const (
 	Dated             // the later wins. If only one is a delete, the loser is a conflict
 	Amends            // it keeps the date of the value that it changes, as an increment would
 	Withdraws         // a delete that beats nothing; see Op.Withdraw
+	Delivers          // by weight
 )
+
+// Pins reports whether such a write needs a pin to outlast its session's write in doubt.
+func (m Merging) Pins() bool { return m >= Amends }
 
 // Withdraw makes op end its row's value, as a deadline that has passed does.
 func (op *Op) Withdraw() { op.Kind, op.Timing, op.Delta = Expire, At, 0 }
@@ -31,7 +35,9 @@ func (s State) withoutNeedless(t Type) State {
 		return s.withoutEquals()
 	}
 	whole := s
-	s = s.only(func(a *Sibling) bool { return !whole.voided(a) })
+	if s = s.only(func(a *Sibling) bool { return !a.life.did(expired) && !whole.voids(a) }); !s.Written() {
+		return s
+	}
 	dated := slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.base.dated })
 	best := slices.MaxFunc(s.siblings, func(a, b Sibling) (order int) {
 		if dated {
@@ -40,6 +46,13 @@ func (s State) withoutNeedless(t Type) State {
 		return cmp.Or(order, bytes.Compare(a.weight(), b.weight()))
 	})
 	return s.only(func(a *Sibling) bool { return a.Dot == best.Dot || dated && a.base.exists != best.base.exists })
+}
+
+// voids reports whether a is a write in doubt, which another sibling of s has followed.
+func (s State) voids(a *Sibling) bool {
+	return slices.ContainsFunc(s.siblings, func(later Sibling) bool {
+		return slices.ContainsFunc(later.life.orNone().pins, func(p pin) bool { return p.beats(a.signer()) })
+	})
 }
 
 func (s *Sibling) weight() []byte {

@@ -138,7 +138,7 @@ func (v *view) retime(l *lifeView, all pins) {
 	for _, p := range all {
 		inDoubt := p.kind == afterRetime
 		for c := range v.cellsOf(l) {
-			inDoubt = inDoubt && p.covers(c.signer())
+			inDoubt = inDoubt && p.mayHaveBegun(c.Sibling)
 		}
 		if inDoubt {
 			l.timers = l.timers.overruled(l.births, p)
@@ -181,11 +181,6 @@ func (c *cell) losesTo(p pin) bool {
 		return c.base.exists && max(c.base.stamp, t.by.stamp) < p.values && Due(t.deadline, p.counted)
 	}
 	return p.beats(c.signer())
-}
-
-// voided reports whether a pin on another sibling of s beats a.
-func (s State) voided(a *Sibling) bool {
-	return slices.ContainsFunc(s.view().cells, func(c cell) bool { return c.void && c.Dot == a.Dot })
 }
 
 // beatsHead reports whether the collection that ranks highest is a write in doubt, and has been overruled.

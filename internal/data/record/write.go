@@ -46,7 +46,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	w.Stamp = max(w.Stamp, s.Stamp())
 	own, replacesAll := &in.siblings[0], false
 	switch {
-	case op.Merging == Withdraws:
+	case op.Merging == Withdraws && len(op.Doubts) == 0:
 		return s.with(w.Dot, s.heads()...), v.losing(), r
 	case op.Kind == Incr:
 		*own = s.counted(&v, op, w, in.tallies[:0])
@@ -152,16 +152,27 @@ func (v *view) overwritten(op *Op, w Write) Sibling {
 	if op.Kind == Set && op.Timing != passed {
 		next.base.value, next.base.exists = op.Value, true
 	}
-	switch rule := op.Timing.Rule(); rule {
+	var l life
+	switch op.Timing.Rule() {
+	case NoDeadline:
+		if !op.Merging.Pins() {
+			return next
+		}
 	case At:
-		next.setLife(life{timers: firstTimers(w.Dot, op), last: wroteTimed})
+		l = life{timers: firstTimers(w.Dot, op), last: wroteTimed}
 	case passed:
-		next.setLife(life{last: expired})
+		l.last = expired
 	case KeepDeadline:
 		if kept := v.winner.timer(); kept.deadline != 0 && v.winner.exists() {
-			next.setLife(life{timers: timers{firstTimer(w.Dot, kept.deadline, kept.setting)}})
+			l.timers = timers{firstTimer(w.Dot, kept.deadline, kept.setting)}
 		}
 	}
+	if op.Merging.Pins() {
+		l.pins = l.pins.after(op, timer{}, nil)
+		next.Stamp = max(next.Stamp, l.pins.floor())
+		next.base.stamp = next.Stamp
+	}
+	next.setLife(l)
 	return next
 }
 

@@ -7,8 +7,9 @@ import "github.com/zeebo/xxh3"
 // lasts. So its hash is longer than that of other floors.
 type Overwrites Floors
 
-// maxOverwrites is how many a token names.
-const maxOverwrites = 64
+// maxOverwrites is how many a token names. The lowest go: their keys keep only the floor of a stamp, for which a write waits.
+// To guess which keys those were would let the session's writes beat other apps'.
+const maxOverwrites = 128
 
 func longHashOf(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
 
@@ -22,6 +23,20 @@ func (o Overwrites) With(key []byte, floor int64) Overwrites {
 	}
 	return Overwrites(Floors(o).with(KeyFloor{longHashOf(key), floor}))
 }
+
+func (t *Token) addOverwrites(more ...KeyFloor) {
+	kept, _ := Floors(t.Overwrites).with(more...).highest(maxOverwrites)
+	t.Overwrites = Overwrites(kept)
+}
+
+// nameless is no key. Its floor is above the session's writes in doubt that it sent before it had a token.
+var nameless = []byte("ÿnameless")
+
+// Nameless is that floor, or 0. Only their node tells such writes from those of other apps.
+func (o Overwrites) Nameless() int64 { return o.Of(nameless) }
+
+// WithNameless raises that floor.
+func (o Overwrites) WithNameless(floor int64) Overwrites { return o.With(nameless, floor) }
 
 // Overwrote follows Doubt or Lost, if the writes may have replaced what some keys held.
 func (t Token) Overwrote(keys ...[]byte) Token {

@@ -14,7 +14,7 @@ import (
 type Seal uint64
 
 const (
-	sealMark     Seal = 7 << 60 // above every SealableID
+	sealMark     Seal = 7 << 60
 	sealStepBits      = 14
 	lastSealStep      = 1<<28 - 1
 )

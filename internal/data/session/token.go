@@ -27,7 +27,6 @@ type Token struct {
 	Seal  Seal // of its floors
 
 	Overwrites Overwrites
-	Dropped    Dropped
 	Node       uint32 // the record.Writer that last gave it or took it on, or 0
 	Left       Moves
 }
@@ -38,9 +37,6 @@ const maxKeys = 128
 // NewID makes a session's ID from random bits.
 func NewID(random uint64) uint64 { return max(random>>1, 1) }
 
-// SealableID is NewID, but leaves room above it for the words of Dropped.
-func SealableID(random uint64) uint64 { return NewID(random >> 1) }
-
 // Turn is the session's part of its next request's turn. The app's node adds the times, and RaiseKey the floors of its keys.
 func (t Token) Turn() Turn { return Turn{Session: t.ID, Floor: t.Floor} }
 
@@ -48,6 +44,9 @@ func (t Token) Turn() Turn { return Turn{Session: t.ID, Floor: t.Floor} }
 func (t Token) Doubt(turn Turn, key []byte) Token {
 	if turn.None() {
 		return t
+	}
+	if turn.Session == 0 {
+		t.addOverwrites(Overwrites(nil).WithNameless(turn.Next(key))...)
 	}
 	return t.raise(KeyFloor{hashOf(key), turn.Next(key)})
 }
@@ -126,10 +125,9 @@ func (t Token) Join(later Token) Token {
 	t.ID, t.Floor, t.Seal = cmp.Or(t.ID, later.ID), max(t.Floor, later.Floor), max(t.Seal, later.Seal)
 	t = t.raise(later.Keys...)
 	later.ID, later.Floor, later.Keys, later.Seal = t.ID, t.Floor, t.Keys, t.Seal
-	t.Dropped = t.Dropped.with(later.Dropped...)
 	t.addOverwrites(later.Overwrites...)
 	t.Node, t.Left = cmp.Or(later.Node, t.Node), t.Left.join(later.Left...)
-	later.Overwrites, later.Dropped, later.Node, later.Left = t.Overwrites, t.Dropped, t.Node, t.Left
+	later.Overwrites, later.Node, later.Left = t.Overwrites, t.Node, t.Left
 	switch {
 	case len(later.There) == 0:
 		t.Elsewhere = t.Elsewhere.Union(later.Elsewhere)
@@ -161,11 +159,6 @@ func (t Token) Append(b []byte) []byte {
 	if t.ID != 0 {
 		elsewhere = elsewhere.Union(frontier.Of(frontier.Range{Origin: idOrigin, First: t.ID, Last: t.ID}))
 	}
-	for _, word := range t.Dropped {
-		if t.ID != 0 && t.ID < word { // earlier releases read only the first range of this origin
-			elsewhere = elsewhere.Add(frontier.Range{Origin: idOrigin, First: word, Last: word})
-		}
-	}
 	var keys []frontier.Range
 	if t.Node != 0 {
 		keys = append(keys, frontier.Range{Origin: nodeOrigin, First: uint64(t.Node), Last: uint64(t.Node)})
@@ -192,8 +185,6 @@ func ReadToken(r *wire.Reader) Token {
 			t.Elsewhere = append(t.Elsewhere, span)
 		case span.Origin == idOrigin && t.ID != 0 && Seal(span.First) >= sealMark: // as builds before 0.5.0 had it
 			t.Seal = Seal(span.First)
-		case span.Origin == idOrigin && t.ID != 0 && span.First >= droppedMark:
-			t.Dropped = t.Dropped.with(span.First)
 		case span.Origin == idOrigin:
 			t.ID = cmp.Or(t.ID, span.First)
 		case span.Last > maxFloor:

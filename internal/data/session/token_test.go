@@ -87,7 +87,7 @@ func TestATokenKeepsItsLatestOverwritesWhateverTheirAge(t *testing.T) {
 	var token Token
 	key := func(i int) []byte { return fmt.Append(nil, "key", i) }
 	for i := range 2 * maxOverwrites {
-		later := Token{}.Doubt(Turn{At: 1, Ceiling: int64(1000 + i)}, key(i)).Overwrote(key(i))
+		later := Token{}.Doubt(Turn{Session: 1, At: 1, Ceiling: int64(1000 + i)}, key(i)).Overwrote(key(i))
 		var err error
 		if token, _, err = Parse(token.Join(later).Aged(1_000_000).Text(1)); err != nil {
 			t.Fatal(err)

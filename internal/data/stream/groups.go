@@ -236,7 +236,7 @@ func (s *stream) see(g *group, name string, active bool) bool {
 	if s.Event, s.Grows = record.GroupUsed, !known; !known {
 		s.Event = record.ConsumerAdded
 	}
-	s.put(g.rows+consumerRow+name, timeText(s.now()), timeText(c.active))
+	s.putAs(record.Delivers, g.rows+consumerRow+name, timeText(s.now()), timeText(c.active))
 	return !known
 }
 

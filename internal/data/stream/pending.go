@@ -28,7 +28,7 @@ func (s *stream) delivery(g *group, id ID) (_ delivery, ok bool) {
 }
 
 func (s *stream) putDelivery(g *group, d delivery) {
-	s.put(g.pendingRow(d.id), timeText(d.at), decimal(d.count), d.consumer)
+	s.putAs(record.Delivers, g.pendingRow(d.id), timeText(d.at), decimal(d.count), d.consumer)
 }
 
 func (s *stream) deliveries(g *group, from, to ID) iter.Seq[delivery] {

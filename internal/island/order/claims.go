@@ -44,22 +44,21 @@ func (s *sequencer) doubt(op *record.Op) {
 		return
 	}
 	isRow := record.IsRow(op.Key)
-	if op.Floor != 0 && op.Kind == record.Expire || op.Kind == record.Incr && !isRow || op.Merging == record.Amends {
+	if op.Floor != 0 && op.Kind == record.Expire || op.Kind == record.Incr && !isRow || op.Merging.Pins() {
 		op.ValueFloor = turn.Overwrites.OfValue(record.Owner(op.Key))
 	}
 	floor := max(op.Floor, op.ValueFloor)
-	if floor == 0 || isRow && op.Merging != record.Amends {
+	if floor == 0 || isRow && !op.Merging.Pins() {
 		return
 	}
 	// The node's own floors are for all its connections. It has shown them every write that it has confirmed.
 	op.Doubts = []record.Claim{{Node: s.turns.node, Floor: floor}}
 	for _, move := range turn.Left {
 		node := record.Writer(move.Key)
-		doubt := record.Claim{Author: s.author(node), Node: node, Floor: floor}
-		if move.Floor <= floor-turn.Life { // it left before the last doubt, and had its token by then
-			doubt.Node = 0
+		op.Doubts = append(op.Doubts, record.Claim{Author: s.author(node), Node: node, Floor: floor})
+		if nameless := turn.Overwrites.Nameless(); nameless != 0 && move.Floor > nameless-turn.Life { // it was there then
+			op.Doubts = append(op.Doubts, record.Claim{Author: record.Nameless, Node: node, Floor: min(floor, nameless)})
 		}
-		op.Doubts = append(op.Doubts, doubt)
 	}
 	op.Doubts = slices.DeleteFunc(op.Doubts, func(c record.Claim) bool { return !s.Roll.MayTurnUp(c.Node, c.Floor) })
 }

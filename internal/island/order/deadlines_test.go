@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/session"
 	"atoll/internal/island/order"
 )
 
@@ -60,6 +61,23 @@ func TestACollectionsDeadlineHoldsOnlyForItsOwnSessionsUncertainValue(t *testing
 		})
 		if got.String() != want {
 			t.Errorf("beside %s: got %v", other, got)
+		}
+	}
+}
+
+// The other app writes through the node that the session has left, and one of the two has a token.
+func TestARenewalAfterADoubtUndoesNoOtherAppsWriteThroughItsNode(t *testing.T) {
+	for _, c := range []struct{ start, second string }{{"SET k 40 EX 600", "EXPIRE k 900"}, {"HSET k a 1", "HSET k b 2"}} {
+		for otherSession, doubt := range map[uint64]doubt{0: byClient, 2: byToken, 3: byClient} {
+			got := newPairs(t, c.start).play("EVAL return(1) 1 k", c.second, doubt, func(p *pairs, saver order.Site, first []record.Op) order.Site {
+				near, logout := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first), opsOf(t, "DEL k")
+				logout[0].Turn = timed(session.Turn{Session: otherSession}, secondAt+300)
+				near.Run(secondAt+300, firstNode, logout)
+				return p.merge(saver, near)
+			})
+			if got.String() != "map[]" {
+				t.Errorf("%+v beside the DEL of session %d: got %v", c, otherSession, got)
+			}
 		}
 	}
 }

@@ -145,7 +145,6 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 		if turn.RaiseKey(op.Key, token.Keys.Of(op.Key)); op.Kind == record.Set { // its stamp alone outranks any write
 			continue
 		}
-		token := token.Recalling(op.Key)
 		floor := token.Overwrites.Of(op.Key)
 		if !op.Kind.Counts() {
 			floor = token.Overwrites.Any(op.Key)
@@ -156,6 +155,9 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 		} else if mayPin(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.Overwrites.OfValue(op.Key))
 		}
+	}
+	if len(turn.Overwrites) > 0 && len(turn.Left) > 0 {
+		turn.Overwrites = turn.Overwrites.WithNameless(token.Overwrites.Nameless())
 	}
 	return turn
 }

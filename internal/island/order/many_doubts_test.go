@@ -9,7 +9,7 @@ import (
 	"atoll/internal/island/order"
 )
 
-// A pipeline has ended uncertain, with more keys than a token names.
+// A pipeline has ended uncertain, with many keys.
 func byFullToken(_ string, first, second []record.Op) record.Writer {
 	first[0].Turn = timed(session.Turn{}, firstAt)
 	token := order.Doubted(session.Token{ID: 1}, first[0].Turn, first).Join(fullToken)
@@ -24,7 +24,7 @@ var fullToken = func() (token session.Token) {
 	return token
 }()
 
-func TestATokenProtectsMoreKeysThanItNames(t *testing.T) {
+func TestATokenProtectsTheKeysOfALongPipeline(t *testing.T) {
 	for _, c := range []struct{ start, first, second, want string }{
 		{"SET k 40", "SET k 100", "INCRBY k 5", "map[k:105]"},
 		{"", "SET k 100", "DEL k", "map[]"},
@@ -52,20 +52,29 @@ func TestAFullTokenLeavesKeysAloneThatWereNeverInDoubt(t *testing.T) {
 	}
 }
 
-// Its filter is then nearly full, so the DEL of a missing key counts as a write, and is stamped at the floor.
-func TestOpenATokenWithThousandsOfDoubtsUndoesAnotherAppsEarlierSet(t *testing.T) {
+// The token cannot tell whether it has doubted k, so the DEL of a missing key is no write.
+func TestATokenWithThousandsOfDoubtsUndoesNoOtherAppsWrite(t *testing.T) {
 	var token session.Token
 	for i := range 5000 {
 		token = order.Doubted(token, timed(session.Turn{}, firstAt+1), []record.Op{{Key: fmt.Append(nil, "other", i)}})
 	}
-	got := newPairs(t, "").play("SET i 1", "DEL k", func(_ string, first, second []record.Op) record.Writer {
+	byOverfullToken := func(_ string, first, second []record.Op) record.Writer {
 		first[0].Turn, second[0].Turn = timed(session.Turn{}, firstAt), timed(order.TurnOf(moved(session.Token{ID: 1}.Join(token)), second), secondAt)
+		if floor := second[0].Turn.FloorOf([]byte("k")); floor <= first[0].Turn.Ceiling {
+			t.Errorf("the next write waits only until %d", floor)
+		}
 		return otherNode
-	}, func(p *pairs, saver order.Site, _ []record.Op) order.Site {
-		return split(p, saver, opsOf(t, "SET k 7"))
-	})
-	if got.String() != "map[]" {
-		t.Fatalf("got %v, which is not the expected failure", got)
 	}
-	t.Log("expected failure: a DEL of a missing key has beaten the SET")
+	for _, c := range []struct{ start, other, second, want string }{
+		{"", "SET k 7", "DEL k", "map[k:7]"},
+		{"SET k ann EX 600", "DEL k", "EXPIRE k 900", "map[]"},
+		{"HSET k a 1", "DEL k", "HSET k b 2", "map[]"},
+	} {
+		got := newPairs(t, c.start).play("SET i 1", c.second, byOverfullToken, func(p *pairs, saver order.Site, _ []record.Op) order.Site {
+			return split(p, saver, opsOf(t, c.other))
+		})
+		if got.String() != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
 }

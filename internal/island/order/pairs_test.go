@@ -299,9 +299,8 @@ func TestNoWriteUndoesItsSessionsNextAtANewHost(t *testing.T) {
 
 func TestNoWriteUndoesItsSessionsNextInAMerge(t *testing.T) {
 	everyPair(t, split, withFloors, map[string]*regexp.Regexp{
-		// An XACK always counts, and DELCONSUMER spares the other side's deliveries. The rest differ only in an old
-		// round's mark, or in a time: no node here waits for its floor; see TestAnUncertainClaimLosesToItsSessionsNext.
-		"stream": regexp.MustCompile(`^X(ACK|CLAIM|AUTOCLAIM).*, then X(CLAIM|AUTOCLAIM)|^X(READGROUP|CLAIM|AUTOCLAIM).*, then XGROUP DELCONSUMER|^XREADGROUP.*, then X(GROUP SETID|READGROUP)`),
+		// These differ only in an old round's mark, or in a time: no node here waits for its floor.
+		"stream": regexp.MustCompile(`^XREADGROUP.*, then X(GROUP SETID|READGROUP)`),
 	})
 }
 

@@ -124,7 +124,6 @@ type pairs struct {
 	*testing.T
 	scripts order.Scripts
 	start   order.Site
-	undone  func(first, second, how string)
 }
 
 func newPairs(t *testing.T, start string) *pairs {
@@ -179,24 +178,12 @@ func (p *pairs) inOrder(commands ...string) facts {
 }
 
 // everyPair checks that all which the second write has changed ends as if the first had come before it, or never.
-// For some starts, open matches the pairs that are known to fail.
-func everyPair(t *testing.T, fault fault, doubts map[string]doubt, open map[string]*regexp.Regexp) {
+func everyPair(t *testing.T, fault fault, doubts map[string]doubt) {
 	t.Parallel()
 	for name, commands := range starts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := newPairs(t, commands)
-			stillOpen := false
-			p.undone = func(first, second, how string) {
-				if pair := first + ", then " + second; open[name] != nil && open[name].MatchString(pair) {
-					stillOpen = true
-				} else {
-					t.Errorf("%s: %s", pair, how)
-				}
-			}
-			if p.playAll(fault, doubts); open[name] != nil && !stillOpen {
-				t.Errorf("no pair that matches %s fails any longer", open[name])
-			}
+			newPairs(t, commands).playAll(fault, doubts)
 		})
 	}
 }
@@ -222,7 +209,7 @@ func (p *pairs) playAll(fault fault, doubts map[string]doubt) {
 						got[fact] == p.inOrder(first, second)[fact] && (got[fact] != after[first][fact] || got.tookMembers(before)) {
 						continue
 					}
-					p.undone(first, second, fmt.Sprintf("with the doubt of a %s, %s is %q and not %q", how, fact, got[fact], alone[fact]))
+					p.Errorf("%s, then %s: with the doubt of a %s, %s is %q and not %q", first, second, how, fact, got[fact], alone[fact])
 					break
 				}
 			}
@@ -290,18 +277,15 @@ func anyDoubt(epoch uint64) map[string]doubt {
 }
 
 func TestNoWriteThatIsHeldUpUndoesItsSessionsNext(t *testing.T) {
-	everyPair(t, heldUp, anyDoubt(0), nil)
+	everyPair(t, heldUp, anyDoubt(0))
 }
 
 func TestNoWriteUndoesItsSessionsNextAtANewHost(t *testing.T) {
-	everyPair(t, changeOfHost, anyDoubt(1), nil)
+	everyPair(t, changeOfHost, anyDoubt(1))
 }
 
 func TestNoWriteUndoesItsSessionsNextInAMerge(t *testing.T) {
-	everyPair(t, split, withFloors, map[string]*regexp.Regexp{
-		// These differ only in an old round's mark, or in a time: no node here waits for its floor.
-		"stream": regexp.MustCompile(`^XREADGROUP.*, then X(GROUP SETID|READGROUP)`),
-	})
+	everyPair(t, split, withFloors)
 }
 
 // Another app goes on in the island that has the uncertain write, or never got it.

@@ -225,16 +225,7 @@ func (c *Coder) appendSibling(b []byte, s *Sibling) []byte {
 func (c *Coder) ReadSiblings(r *wire.Reader, n int) []Sibling {
 	first := len(c.siblings)
 	for c.hidden = true; n > 0 && r.Err() == nil; n-- {
-		var lost loss
-		var masked bool
-		d, form := c.readDot(r)
-		if form == formNone {
-			lost = loss{d, c.readStamp(r), cause(r.Byte())}
-			if masked, lost.cause = lost.cause&maskFollows != 0, lost.cause&^maskFollows; lost.cause >= causes {
-				r.Fail()
-			}
-			d, form = c.readDot(r)
-		}
+		d, form, lost, masked := c.readLoss(r)
 		if c.readSibling(r, d, form); masked {
 			c.readOptional(r)
 		}
@@ -246,16 +237,38 @@ func (c *Coder) ReadSiblings(r *wire.Reader, n int) []Sibling {
 	return c.siblings[first:len(c.siblings):len(c.siblings)]
 }
 
+// readLoss reads an entry of a history up to its sibling's dot.
+func (c *Coder) readLoss(r *wire.Reader) (d frontier.Dot, form uint64, lost loss, masked bool) {
+	if d, form = c.readDot(r); form == formNone {
+		lost = loss{d, c.readStamp(r), cause(r.Byte())}
+		if masked, lost.cause = lost.cause&maskFollows != 0, lost.cause&^maskFollows; lost.cause >= causes {
+			r.Fail()
+		}
+		d, form = c.readDot(r)
+	}
+	return d, form, lost, masked
+}
+
 // readSibling reads what follows a sibling's dot, and adds it to c.siblings.
 func (c *Coder) readSibling(r *wire.Reader, d frontier.Dot, form uint64) {
+	c.siblings = append(c.siblings, Sibling{})
+	s := &c.siblings[len(c.siblings)-1]
+	if c.readBase(r, s, d, form); form != formCounter {
+		return
+	}
+	if s.tallies = c.readTallies(r, !s.base.exists); len(s.tallies) == 0 && (s.base.dot == d || s.base.dot.Origin == 0) {
+		r.Fail()
+	}
+}
+
+// readBase reads the part of that which comes before any tallies.
+func (c *Coder) readBase(r *wire.Reader, s *Sibling, d frontier.Dot, form uint64) {
 	c.Stamp = c.readStamp(r)
 	w := c.readWriter(r)
 	if form == formNone || r.Err() != nil {
 		r.Fail()
 		return
 	}
-	c.siblings = append(c.siblings, Sibling{})
-	s := &c.siblings[len(c.siblings)-1]
 	s.Write = Write{d, c.Stamp, w}
 	if form != formCounter {
 		s.base.dot, s.base.stamp = d, c.Stamp
@@ -269,9 +282,6 @@ func (c *Coder) readSibling(r *wire.Reader, d frontier.Dot, form uint64) {
 		if form == formNone || form == formCounter {
 			r.Fail()
 		}
-	}
-	if s.tallies = c.readTallies(r, !s.base.exists); len(s.tallies) == 0 && (s.base.dot == d || s.base.dot.Origin == 0) {
-		r.Fail()
 	}
 }
 

@@ -22,6 +22,7 @@ type facts struct {
 	pins     pins
 	lives    []headLife // no two share a birth
 	removals []removal
+	before   oldRemovals
 }
 
 // A Head judges the rows under a key. It shares no memory with the key's state, and is never changed in place.
@@ -45,8 +46,12 @@ func (s State) Head() Head {
 	var latest *Sibling
 	var writers int
 	var latestShows bool
+	var cleared frontier.Frontier
 	for i := range s.siblings {
 		a := &s.siblings[i]
+		if a.cleared != nil {
+			cleared = cleared.Union(*a.cleared)
+		}
 		if a.role() == isToken {
 			h.tokens = append(h.tokens, a.Dot)
 		}
@@ -64,6 +69,7 @@ func (s State) Head() Head {
 		}
 		h.Sure, h.hollow = h.Sure && w.sure, h.hollow || !w.exists || !w.event.adds()
 	}
+	h.before.deleted = h.before.deleted.Union(cleared)
 	if strings := s.stringRank(); strings.compare(h.tops[TypeString]) > 0 {
 		h.tops[TypeString] = strings
 		if slices.ContainsFunc(h.lives, func(l headLife) bool { return l.shows }) {

@@ -9,7 +9,7 @@ import (
 
 // The siblings that are no strings have a value that only these files read:
 //
-//	value   = headMark, role, and for a head: word, origins, tops, lives, removals
+//	value   = headMark, role, and for a head: word, origins, tops, lives, removals, and any from before format 8
 //	word    = event, flags, the step's count and log; if a flag says so: deadline, setting, due
 //	tops    = top, its signer, pins, a bit for each type that has a top, and those
 //	life    = kind, flags, births, records, latest, wrote; by the flags: timers, passed, pinned, notice, idle, adopts
@@ -118,6 +118,9 @@ func encodeHead(w *word, f *facts, stamp int64) []byte {
 	for i := range f.removals {
 		b = c.appendRemoval(b, &f.removals[i])
 	}
+	if !f.before.isZero() {
+		b = wire.AppendInt(c.appendRecords(b, f.before.deleted), f.before.at)
+	}
 	var table [128]byte
 	return slices.Insert(b, start, c.Origins.Append(table[:0])...)
 }
@@ -158,6 +161,9 @@ func readHead(a *Sibling) (w word, f facts) {
 	}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		f.removals = append(f.removals, c.readRemoval(r))
+	}
+	if r.Len() > 0 {
+		f.before = oldRemovals{c.readRecords(r), r.Int()}
 	}
 	if r.Done() != nil {
 		return word{}, facts{}

@@ -158,12 +158,13 @@ func (f *facts) join(other *facts) {
 	if other.top.compare(f.top) > 0 {
 		f.top, f.topBy = other.top, other.topBy
 	}
-	f.pins = f.pins.join(other.pins)
+	f.pins, f.before = f.pins.join(other.pins), f.before.join(other.before)
 	for _, l := range other.lives {
 		f.add(l, func(own *headLife) bool {
 			return slices.ContainsFunc(l.births, func(b rank) bool { return own.has(b.dot) })
 		})
 	}
+	f.joinAdopted()
 	slices.SortFunc(f.lives, func(a, b headLife) int { return a.births[0].compare(b.births[0]) })
 	for _, r := range other.removals {
 		i := slices.IndexFunc(f.removals, func(own removal) bool { return own.dot == r.dot })
@@ -199,6 +200,9 @@ func (h *Head) isTaken(l *headLife) bool { return len(h.untaken(l, l.adds())) ==
 
 // untaken is those of a life's records that no removal has taken.
 func (h *Head) untaken(l *headLife, records frontier.Frontier) frontier.Frontier {
+	if len(l.adopts) > 0 {
+		records = records.Minus(h.before.deleted)
+	}
 	for i := range h.removals {
 		r := &h.removals[i]
 		if r.form != vouches && !slices.ContainsFunc(l.births, func(b rank) bool { return !r.lives.Has(b.dot) }) {
@@ -229,6 +233,9 @@ func (h *Head) stands(l *headLife, birth rank, pinned int64) bool {
 
 // isDeleted reports whether a DEL beats the edits of a hash that have a pin. So does a drop, which only a writer that was written off can miss.
 func (h *Head) isDeleted(l *headLife, birth frontier.Dot, pinned int64) bool {
+	if l.pinned < h.top.stamp && h.before.deleted.Has(birth) {
+		return true
+	}
 	known := len(l.adopts) > 0 || slices.Contains(h.tokens, birth)
 	for i := range h.removals {
 		r := &h.removals[i]

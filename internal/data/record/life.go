@@ -23,6 +23,8 @@ type life struct {
 	lift   int64  // 0, or the stamp of its version, if that is above its base's
 	last   deed   // of the cell's own write
 	end    end
+
+	earlier earlierLives // only from a disk format before 8
 }
 
 var noLife life
@@ -118,7 +120,7 @@ func (s *Sibling) setLife(l life) {
 	if l.births != nil && slices.Equal(l.births, s.impliedBirths(room[:0])) {
 		l.births = nil
 	}
-	if s.life = nil; l.births != nil || len(l.timers)+len(l.pins) > 0 || l.step != 0 || l.lift != 0 || l.last != wrote {
+	if s.life = nil; l.births != nil || len(l.timers)+len(l.pins) > 0 || l.step != 0 || l.lift != 0 || l.last != wrote || l.earlier != "" {
 		s.life = l.clone()
 	}
 }
@@ -157,13 +159,14 @@ const (
 	hasTimers
 	hasLift
 	hasPins
+	hasEarlier
 	lifeParts
 )
 
 func (s *Sibling) lifeParts() (parts uint64) {
 	l := s.life
 	first := len(l.timers) == 1 && l.timers[0] == firstTimer(s.base.dot, l.timers[0].deadline, l.timers[0].setting) && l.timers[0].deadline != replaced
-	for i, has := range [...]bool{first, l.isMarked(), l.step != 0, l.births != nil, len(l.timers) > 0 && !first, l.lift != 0, len(l.pins) > 0} {
+	for i, has := range [...]bool{first, l.isMarked(), l.step != 0, l.births != nil, len(l.timers) > 0 && !first, l.lift != 0, len(l.pins) > 0, l.earlier != ""} {
 		if has {
 			parts |= hasFirstTimer << i
 		}
@@ -195,6 +198,9 @@ func (c *Coder) appendLife(b []byte, of *Sibling) []byte {
 	}
 	if parts&hasPins != 0 {
 		b = c.appendPins(b, l.pins, of.Stamp)
+	}
+	if parts&hasEarlier != 0 {
+		b = wire.AppendBytes(b, string(l.earlier))
 	}
 	return b
 }
@@ -232,6 +238,9 @@ func (c *Coder) readLife(r *wire.Reader, into *Sibling) {
 	}
 	if parts&hasPins != 0 {
 		l.pins = c.readPins(r, into.Stamp)
+	}
+	if parts&hasEarlier != 0 {
+		l.earlier = earlierLives(r.Text())
 	}
 }
 

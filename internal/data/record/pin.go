@@ -15,9 +15,10 @@ import (
 type pin struct {
 	Claim
 	kind    pinKind
-	values  int64 // it beats a value in doubt that is stamped below this
-	timer   timer // has the deadline that the app was left with, or none for ever
-	counted int64 // for an increment: the time of the last, as a Clock's Now
+	values  int64  // it beats a value in doubt that is stamped below this
+	timer   timer  // has the deadline that the app was left with, or none for ever
+	counted int64  // for an increment: the time of the last, as a Clock's Now
+	nodes   uint64 // only from a disk format before 8, in the place of an author and a node: three bits for each of its session's nodes
 }
 
 type pinKind byte
@@ -56,6 +57,13 @@ func (c Claim) mayHaveBegun(a *Sibling) bool {
 		c.Author = 0
 	}
 	return c.covers(a.signer())
+}
+
+func (p *pin) covers(by signer) bool {
+	if p.nodes != 0 {
+		return p.coversOld(by)
+	}
+	return p.Claim.covers(by)
 }
 
 func (ps pins) cover(by signer) bool {
@@ -151,11 +159,12 @@ func (ps pins) floor() (floor int64) {
 
 // The encoding is
 //
-//	pins = count, then for each: floor, node and author as a signer, kind, values, counted, deadline, setting
+//	pins = count, then for each: floor, node and author as a signer, kind, values, counted, deadline, setting, nodes
 func (c *Coder) appendPins(b []byte, ps pins, stamp int64) []byte {
 	return wire.AppendList(b, ps, func(p pin, b []byte) []byte {
 		b = append(c.appendSigner(b, signer{p.Floor, p.Node, p.Author}, stamp), byte(p.kind))
-		return wire.AppendUint(wire.AppendInt(wire.AppendInt(wire.AppendInt(b, p.values), p.counted), p.timer.deadline), uint64(p.timer.setting))
+		b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, p.values), p.counted), p.timer.deadline)
+		return wire.AppendUint(wire.AppendUint(b, uint64(p.timer.setting)), p.nodes)
 	})
 }
 
@@ -163,7 +172,7 @@ func (c *Coder) readPins(r *wire.Reader, stamp int64) (ps pins) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- { // as in readDots
 		of := c.readSigner(r, stamp)
 		p := pin{Claim: Claim{of.author, of.node, of.stamp}, kind: pinKind(r.Byte()), values: r.Int(), counted: r.Int()}
-		p.timer = timer{deadline: r.Int(), setting: uint16(r.Uint())}
+		p.timer, p.nodes = timer{deadline: r.Int(), setting: uint16(r.Uint())}, r.Uint()
 		if p.kind >= pinKinds || p.timer.deadline < 0 {
 			r.Fail()
 		}

@@ -51,23 +51,24 @@ type twinName struct {
 	floor  int64
 	tally  uint32
 	nth    uint64
+	time   int64 // of its run
 }
 
 func (t twin) named() twinName {
-	return twinName{t.dot(), t.tallied(), t.floor, t.tally, max(t.nth, 1)}
+	return twinName{t.dot(), t.tallied(), t.floor, t.tally, max(t.nth, 1), t.run.Time}
 }
 
 func (t *takeBack) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendInt(wire.AppendFixed(b, uint64(t.origin)), t.floor), t.count)
 	b = t.last.dot.Append(t.sum.appendRest(wire.AppendInt(b, t.sum.low)))
 	b = wire.AppendUint(wire.AppendUint(wire.AppendInt(wire.AppendFixed(b, uint64(t.last.origin)), t.last.floor), uint64(t.last.tally)), t.last.nth)
-	return wire.AppendUint(b, uint64(t.share))
+	return wire.AppendUint(wire.AppendInt(b, t.last.time), uint64(t.share))
 }
 
 func readTakeBack(r *wire.Reader) takeBack {
 	return takeBack{
 		tally{origin: frontier.Origin(r.Fixed()), floor: r.Int(), count: r.Uint(), sum: readWide(r.Int(), r)},
-		twinName{frontier.ReadDot(r), frontier.Origin(r.Fixed()), r.Int(), uint32(r.Uint()), r.Uint()},
+		twinName{frontier.ReadDot(r), frontier.Origin(r.Fixed()), r.Int(), uint32(r.Uint()), r.Uint(), r.Int()},
 		uint32(r.Uint()),
 	}
 }
@@ -233,7 +234,7 @@ func (r *Recount) Ops() (ops []Op) {
 func (s Sibling) lessened(backs []*takeBack) Sibling {
 	var named []tally
 	for _, b := range backs {
-		named = append(named, b.tally)
+		named = append(named, s.inPlace(b.tally))
 	}
 	s.tallies = mergeTallies(s.tallies[:min(len(s.tallies), takeBacksInOp)], named)
 	return s
@@ -256,7 +257,7 @@ func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) 
 	winner := s.winner()
 	var missing []tally
 	for _, b := range s.lacked(&op, winner) {
-		missing = append(missing, b.tally)
+		missing = append(missing, winner.inPlace(b.tally))
 	}
 	if len(missing) == 0 {
 		return s, nil, Result{Status: Skipped}

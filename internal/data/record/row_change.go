@@ -51,7 +51,7 @@ func (h *Head) Since(earlier *Head, births []frontier.Dot) Change {
 func (h *Head) revives(earlier *Head, l *headLife, birth rank) bool {
 	was := earlier.lifeOf(birth.dot)
 	return earlier.past.Has(birth.dot) && (was == nil || !was.mayShow || earlier.beats(was, birth) && !h.beats(l, birth)) ||
-		was != nil && !was.adopts.Covers(l.adopts)
+		l.adoptsAnew(earlier, was)
 }
 
 // beats reports whether some cells of a birth may be beaten.
@@ -63,6 +63,9 @@ func (h *Head) beats(l *headLife, birth rank) bool {
 func (h *Head) terms(l *headLife, birth rank) (d Digest) {
 	if l == nil {
 		return 0
+	}
+	if len(l.adopts) > 0 {
+		d = d.withOldRemovals(h.before)
 	}
 	if top := h.rivalTop(l.kind); birth.compare(top) <= 0 {
 		d = d.With(uint64(top.stamp)).With(top.dot.Seq)
@@ -80,6 +83,7 @@ func (h *Head) terms(l *headLife, birth rank) (d Digest) {
 
 // allTerms stands for all that any cell's fate depends on.
 func (h *Head) allTerms() (d Digest) {
+	d = d.withOldRemovals(h.before)
 	for i := range h.lives {
 		l := &h.lives[i]
 		for _, b := range l.births {

@@ -24,12 +24,13 @@ func (f fate) isDone() bool { return f >= beaten && f != spent }
 
 // placeOf finds the life of a cell, which is nil if that has been dropped.
 func (h *Head) placeOf(a *Sibling) (*headLife, rank) {
+	if a.isOld() {
+		return h.placeOfOld(a)
+	}
 	for i := len(h.lives) - 1; i >= 0; i-- {
 		l := &h.lives[i]
 		if b := l.birth(a.in.birth); b != nil {
 			return l, *b
-		} else if a.in == (membership{}) && l.adopts.Has(a.Dot) {
-			return l, l.births[0]
 		}
 	}
 	return nil, rank{}
@@ -53,11 +54,18 @@ func (h *Head) fateOf(a *Sibling) fate {
 		return spent
 	} else if !a.exists() || !h.past.Has(a.Dot) {
 		return rival
+	} else if a.isOld() {
+		return h.fateOfOld(a)
 	}
 	l, birth := h.placeOf(a)
 	if l == nil {
 		return dropped
 	}
+	return h.fateIn(l, birth, a)
+}
+
+// fateIn is that of a cell of a life.
+func (h *Head) fateIn(l *headLife, birth rank, a *Sibling) fate {
 	own := rankOf(l, birth, a)
 	isBeaten := l.kind == TypeHash && !h.stands(l, birth, a.in.pinned) || l.kind != TypeHash && own.compare(h.rivalTop(l.kind)) <= 0
 	for i := range h.removals {
@@ -154,7 +162,7 @@ func (h *Head) Judge(t Type, row State, births []frontier.Dot) (v Judgement) {
 			v.Hides, v.Waits = true, append(v.Waits, birth.dot)
 		case f == rival && a.exists():
 			birth := a.in.birth
-			if a.in == (membership{}) {
+			if a.isOld() {
 				_, adopted := h.placeOf(a)
 				birth = adopted.dot
 			}
@@ -175,7 +183,11 @@ func (h *Head) HasDeleted(row State) bool {
 // or overrun, and those that were conflicts already when their life was deleted. A store keeps those that an end takes off this list.
 func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	for i := 0; len(row.siblings) > 1 && i < len(h.removals); i++ {
-		lost = append(lost, h.lostUnder(&h.removals[i], t, row)...)
+		r := &h.removals[i]
+		lost = append(lost, lostUnder(t, row, r.held, func(a *Sibling) bool { return h.firstTakes(r, a) })...)
+	}
+	if deleted := h.before.deleted; len(row.siblings) > 1 && len(deleted) > 0 {
+		lost = append(lost, lostUnder(t, row, deleted, func(a *Sibling) bool { return deleted.Has(a.Dot) })...)
 	}
 	isLost := func(a *Sibling) bool { return h.fateOf(a) == beaten || h.fateOf(a) == overrun }
 	for i := range row.siblings {
@@ -197,10 +209,10 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 // LostToRival is for one of those, and false if it has lost only by what the head says.
 func (s *Sibling) LostToRival() bool { return s.loss.dot != s.Dot }
 
-// lostUnder gives the losers among the cells that a removal has taken, and the tombs that it had.
-func (h *Head) lostUnder(r *removal, t Type, row State) []Sibling {
+// lostUnder gives the losers among the cells that a removal has taken, and the tombs that it held.
+func lostUnder(t Type, row State, held frontier.Frontier, taken func(*Sibling) bool) []Sibling {
 	rivals := row.only(func(a *Sibling) bool {
-		return a.role() == isString && (a.exists() && h.firstTakes(r, a) || !a.exists() && r.held.Has(a.Dot))
+		return a.role() == isString && (a.exists() && taken(a) || !a.exists() && held.Has(a.Dot))
 	})
 	if !slices.ContainsFunc(rivals.siblings, func(a Sibling) bool { return a.exists() }) {
 		return nil

@@ -144,7 +144,7 @@ func (s *Sibling) carries(t twinName) bool {
 		return s.base.isStock()
 	}
 	own, _ := s.talliesOf(t.origin, t.floor)
-	hasIt := func(a tally) bool { return s.nameOf(a) == t.tally && a.count >= t.nth }
+	hasIt := func(a tally) bool { return (s.nameOf(a) == t.tally || s.hasOldTwin(a, t)) && a.count >= t.nth }
 	repeatsIt := func(sh share) bool { return s.owes(sh) && sh.origin == t.dot.Origin && sh.first <= t.dot.Seq }
 	return s.exists() && (slices.ContainsFunc(own, hasIt) || slices.ContainsFunc(s.shares, repeatsIt))
 }

@@ -62,6 +62,7 @@ func (s State) fullView() view {
 	headTop, headBy, headPins := s.headTop()
 	v.foldLives(headPins)
 	v.applyPins(headPins)
+	v.voidSpent()
 	top := v.settle()
 	outranked := headTop.compare(top.rank()) > 0
 	if v.overrulesHead = outranked && v.beatsHead(headBy); outranked && !v.overrulesHead {
@@ -84,7 +85,7 @@ func (v *view) foldLives(headPins pins) {
 			continue
 		}
 		own := c.Sibling.life.orNone()
-		c.life.life = life{births: c.births(nil), timers: own.timers, pins: own.pins}
+		c.life.life = life{births: c.births(nil), timers: own.timers, pins: own.pins, earlier: own.earlier}
 		for _, earlier := range v.cells[:i] {
 			if other := earlier.life; other != c.life && slices.ContainsFunc(other.births, c.life.has) {
 				v.fuse(c.life, other)
@@ -108,7 +109,7 @@ func (l *life) has(birth frontier.Dot) bool { return slices.Contains(l.births, b
 
 func (l *life) add(other *life) {
 	l.births = slices.Compact(sortedTogether(l.births, other.births, CompareDots))
-	l.timers, l.pins = l.timers.join(other.timers), l.pins.join(other.pins)
+	l.timers, l.pins, l.earlier = l.timers.join(other.timers), l.pins.join(other.pins), l.earlier.join(other.earlier)
 }
 
 func (v *view) fuse(into, other *lifeView) {
@@ -256,6 +257,7 @@ func (v *view) fold(top base) {
 		v.showNothing(top)
 	} else {
 		fused.last = last.Sibling.life.orNone().last
+		v.wakeDormant(fused.births)
 	}
 	if v.winner.base.aged = false; v.winner.base.exists {
 		v.winner.saw = nil

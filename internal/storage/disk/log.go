@@ -25,6 +25,7 @@ type Entry struct {
 	Note  Note
 	Data  []byte
 	Opens bool // ReadLog sets it on the first entry of each frame
+	Old   bool // and this on a batch from a format before 8
 }
 
 // A Note says what an entry is, if it is no batch.
@@ -38,19 +39,26 @@ const (
 	Committed                 // the range of a tail batch earlier in this log, which is now shown
 )
 
+// The flags of a batch. They tell its format even if its log's header is lost.
+const oldBatch, oldTail, batch, tail = 0, 1, 16, 17
+
 func (e Entry) append(b []byte) []byte {
-	if e.Note != 0 {
-		return wire.AppendBytes(append(b, byte(e.Note)), e.Data)
+	flag := byte(e.Note)
+	if e.Note == 0 && e.Tail {
+		flag = tail
+	} else if e.Note == 0 {
+		flag = batch
 	}
-	return wire.AppendBytes(wire.AppendBool(b, e.Tail), e.Data)
+	return wire.AppendBytes(append(b, flag), e.Data)
 }
 
 func readEntry(r *wire.Reader) Entry {
-	flag := r.Byte()
-	if Note(flag) >= Reminder {
+	switch flag := r.Byte(); flag {
+	case batch, tail, oldBatch, oldTail:
+		return Entry{Tail: flag == tail || flag == oldTail, Old: flag < batch, Data: r.Bytes()}
+	default:
 		return Entry{Note: Note(flag), Data: r.Bytes()}
 	}
-	return Entry{Tail: flag == 1, Data: r.Bytes()}
 }
 
 // A LogWriter appends to one log.

@@ -224,9 +224,14 @@ func (p *replay) readCommitted(records frontier.Range) error {
 	return nil
 }
 
-func (p *replay) readBatch(e disk.Entry) error {
-	if e.Tail { // the tail keeps it
+func (p *replay) readBatch(e disk.Entry) (err error) {
+	if e.Old {
+		e.Data, err = record.ConvertBatch(e.Data)
+	} else if e.Tail { // the tail keeps it
 		e.Data = bytes.Clone(e.Data)
+	}
+	if err != nil {
+		return err
 	}
 	b, entries, err := p.parser.Parse(e.Data)
 	if err != nil {

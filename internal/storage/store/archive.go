@@ -119,14 +119,32 @@ func (a *archive) appendIndex(b []byte) []byte {
 		b, last = wire.AppendUint(b, uint64(h.chain-last)), h.chain
 		return wire.AppendUint(b, uint64(h.block))
 	})
-	if a.pruned > 0 {
-		b = wire.AppendInt(b, a.pruned)
+	return append(wire.AppendInt(b, a.pruned), indexOfFormat8)
+}
+
+// indexOfFormat8 ends an index. Any other has the sum of its entries as they were before they converted.
+const indexOfFormat8 = 8
+
+// sumUp reads every block.
+func (a *archive) sumUp() error {
+	var c chunkReader
+	a.sum = fingerprint{}
+	for n := range a.blocks {
+		entries, _, err := a.read(&c, uint32(n+1))
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			for i := range e.Hidden {
+				a.sum.add(digestOfEntry(e.Key, &e.Hidden[i], e.Dot))
+			}
+		}
 	}
-	return b
+	return nil
 }
 
 // Restore gives an empty store the sealed history that an index from Seal describes.
-// It reads nothing from file.
+// It reads nothing from file, unless the index is from an earlier disk format.
 func (s *Store) Restore(index []byte, file HistoryFile) error {
 	r := wire.NewReader(index)
 	a := &archive{file: file, outlines: new(outlines), sealed: frontier.Read(r), entries: int(r.Uint()), sum: fingerprint{r.Fixed(), r.Fixed()}}
@@ -145,8 +163,17 @@ func (s *Store) Restore(index []byte, file HistoryFile) error {
 	if r.Len() > 0 {
 		a.pruned = r.Int()
 	}
+	old := r.Len() == 0
+	if !old && r.Byte() != indexOfFormat8 {
+		r.Fail()
+	}
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("history index: %w", err)
+	}
+	if old {
+		if err := a.sumUp(); err != nil {
+			return err
+		}
 	}
 	s.mu.lock()
 	defer s.mu.unlock()

@@ -19,7 +19,9 @@ import (
 //
 // Keys, and most fields of the entries, are in the columns.
 const (
-	plain = iota + 1
+	oldPlain = iota + 1 // these two are from the disk formats before 8, and convert as they are read
+	oldCompressed
+	plain
 	compressed
 )
 
@@ -139,10 +141,15 @@ func (c *chunkReader) read(chunk []byte) ([]record.Entry, error) {
 	c.coder.Columns = &c.columns
 	c.columns.Open(r)
 	c.coder.Recycle()
+	old, readHistory := chunk[0] < plain, c.coder.ReadSiblings
+	if old {
+		readHistory = c.coder.ReadOldHistory
+	}
 	for r.Len() > 0 {
-		e := record.Entry{Key: c.columns.TakeKey(r), State: c.coder.ReadState(r)}
+		e := record.Entry{Key: c.columns.TakeKey(r)}
+		e.State = readState(&c.coder, r, e.Key, old)
 		if n := r.Count(); n > 0 {
-			e.Dot, e.Hidden = c.coder.ReadDot(r), c.coder.ReadSiblings(r, n)
+			e.Dot, e.Hidden = c.coder.ReadDot(r), readHistory(r, n)
 		}
 		if isNoOp(&e) {
 			r.Fail()
@@ -155,12 +162,19 @@ func (c *chunkReader) read(chunk []byte) ([]record.Entry, error) {
 	return c.entries, nil
 }
 
+func readState(c *record.Coder, r *wire.Reader, key []byte, old bool) record.State {
+	if old {
+		return c.ReadOldState(r, key)
+	}
+	return c.ReadState(r)
+}
+
 func (c *chunkReader) open(chunk []byte) (body []byte, err error) {
 	r := wire.NewReader(chunk)
 	switch format := r.Byte(); format {
-	case plain:
+	case plain, oldPlain:
 		return r.Rest(), nil
-	case compressed:
+	case compressed, oldCompressed:
 		z := decompressors.Get().(*zstd.Decoder)
 		defer decompressors.Put(z)
 		c.buf, err = z.DecodeAll(r.Rest(), c.buf[:0])

@@ -15,7 +15,9 @@ import (
 //	tables = baseline, number of keys, then the stems and origins that are new since the last such chunk
 //	cells  = for each key in the order of the rows, its cell without the row number (bytes)
 const (
-	tablesChunk = orphanChunk + 1 + iota
+	tablesChunk   = orphanChunk + 1 + iota
+	oldCellsChunk // these two are from the disk formats before 8
+	oldPackedCellsChunk
 	cellsChunk
 	packedCellsChunk // one S2 block
 )
@@ -121,7 +123,7 @@ func (s *Store) reloadImage(kind byte, body []byte) (err error) {
 	s.mu.lock()
 	defer s.mu.unlock()
 	in := &s.image
-	if kind == packedCellsChunk {
+	if kind == packedCellsChunk || kind == oldPackedCellsChunk {
 		if size, err := s2.DecodedLen(body); err != nil || size > maxCompressed {
 			return wire.ErrMalformed
 		}
@@ -139,7 +141,7 @@ func (s *Store) reloadImage(kind byte, body []byte) (err error) {
 		in.coder.Recycle()
 		n := 0
 		for ; n < groupSize && r.Len() > 0; n++ {
-			if !in.readCell(&in.group[n], r.Bytes()) {
+			if !in.readCell(&in.group[n], r.Bytes(), kind < cellsChunk) {
 				return wire.ErrMalformed
 			}
 		}
@@ -160,7 +162,7 @@ func (in *imageReader) readTables(r *wire.Reader) (keys uint64) {
 }
 
 // readCell reuses the memory of e's key. Unlike the readers of cells in memory, it trusts nothing.
-func (in *imageReader) readCell(e *record.Entry, b []byte) bool {
+func (in *imageReader) readCell(e *record.Entry, b []byte, old bool) bool {
 	r, c := wire.NewReader(b), &in.coder
 	e.Key, c.Known = in.stems.readKey(e.Key[:0], r), nil
 	if length := r.Uint(); length > 0 {
@@ -171,6 +173,6 @@ func (in *imageReader) readCell(e *record.Entry, b []byte) bool {
 		r.Int()
 	}
 	c.Short, c.Stamp = true, in.baseline
-	e.State = c.ReadState(r)
+	e.State = readState(c, r, e.Key, old)
 	return r.Err() == nil && !e.State.IsZero()
 }

@@ -146,7 +146,7 @@ type tidyTurn struct {
 }
 
 func (t *tidyTurn) add(op record.Op) {
-	t.ops, t.left = append(t.ops, op), t.left-len(op.Key)/64
+	t.ops, t.left = append(t.ops, op), t.left-(len(op.Key)+len(op.Value))/64
 }
 
 // visit reports whether it has come to the end of a collection.
@@ -184,6 +184,9 @@ func (t *tidyTurn) lookAtRow(m *members, kind record.Type, name []byte) bool {
 	v := m.head.Judge(kind, state, nil)
 	for _, birth := range v.Waits {
 		m.wait(&m.head, birth, kind, name)
+	}
+	for _, op := range m.head.Unshelved(state) {
+		t.add(op)
 	}
 	needed := v.Done || v.Hides && len(m.head.Lost(kind, state)) > 0
 	if needed {

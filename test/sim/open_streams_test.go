@@ -6,7 +6,6 @@ import (
 
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
-	"atoll/internal/data/stream"
 	"atoll/internal/island/order"
 )
 
@@ -72,7 +71,7 @@ func TestOpenAnXaddThatTrimsOrNamesATimeIsRefusedInAMerge(t *testing.T) {
 		b.runs("a-1", "XADD jobs MAXLEN ~ 10 * n 1")
 		b.Run(time.Second)
 		index, _, _ := b.Machine("a-0").Node.Store().Members([]byte("jobs"))
-		left := index.CountBefore(stream.PastEntries)
+		left := index.Scored()
 		b.expectFailure(left > 10+32, "XADD with a rough trim to 10 has left %d entries", left)
 		b.goesOnInAMerge("a-1", "XADD jobs MAXLEN 1 * n 2")
 		b.goesOnInAMerge("a-1", "XADD jobs 4000000000000-* n 3")

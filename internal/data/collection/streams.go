@@ -10,7 +10,7 @@ import (
 
 // Stream is the key as a command on a stream sees it.
 func (v *View) Stream(key []byte, b *Budget, now int64) *stream.Rows {
-	rows := &stream.Rows{Index: v.Index, Key: key, Exists: v.Exists, Value: v.Value, Now: now, Work: b.Work, Bytes: b.Bytes}
+	rows := &stream.Rows{Index: v.Index, Key: key, Exists: v.Exists, Value: v.Value, Births: v.births, Now: now, Work: b.Work, Bytes: b.Bytes}
 	if !v.Exists {
 		return rows
 	}
@@ -30,6 +30,7 @@ func (v *View) Tend(rows *stream.Rows, floor *record.Floor) (*stream.Outcome, ui
 	rows.Everywhere = func(name string) bool { return v.Row(name).Within(floor.Records) }
 	rows.Written = func(name string) bool { return v.Head.Shown(record.TypeStream, v.Row(name)).Written() }
 	rows.Hidden = func(name string) bool { return v.Row(name).Written() && !rows.Written(name) }
+	rows.Ended = v.Head.EndedStreams()
 	return stream.Tend(rows)
 }
 
@@ -46,14 +47,8 @@ func (v *View) holds(name string, onward bool) bool {
 
 func (v *View) lacks(records frontier.Frontier) bool { return v.Lacks(v.Head.Live.Intersect(records)) }
 
-// LastExpired is the greatest of some names whose row a deadline hides, or "".
-func (v *View) LastExpired(names []string) (last string) {
-	for _, name := range names {
-		if len(v.Head.Judge(record.TypeStream, v.Row(name), nil).Waits) > 0 {
-			last = max(last, name)
-		}
-	}
-	return last
+func (v *View) births(name string) []frontier.Dot {
+	return v.Head.Judge(record.TypeStream, v.Row(name), nil).Lives
 }
 
 func (r *run) runOnStream(i int) {

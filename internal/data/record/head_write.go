@@ -163,6 +163,9 @@ func (h *Head) joins(e *Edit, op *Op) membership {
 	if !h.Exists {
 		return membership{birth: e.First}
 	}
+	if e.Chore && e.Type == TypeStream {
+		return membership{birth: h.firstToEnd()}
+	}
 	var pinned int64
 	for i := range h.lives {
 		if l := &h.lives[i]; l.shows {

@@ -3,7 +3,10 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
+
+	"atoll/internal/data/frontier"
 )
 
 // Most rows of a stream are written once and removed once, or only rise. So of two islands' writes to one, a delete wins,
@@ -65,4 +68,27 @@ func (s *Sibling) weight() []byte {
 // Cleared reports whether a key is known to have been deleted, and to have expired.
 func (h *Head) Cleared() (deleted, expired bool) {
 	return len(h.removals) > 0, slices.ContainsFunc(h.lives, func(l headLife) bool { return !l.runs() })
+}
+
+// EndedStreams gives the births of the streams that have expired, and that a renewal may bring back.
+func (h *Head) EndedStreams() (births []frontier.Dot) {
+	for i := range h.lives {
+		if l := &h.lives[i]; l.kind == TypeStream && !l.runs() && !h.isTaken(l) {
+			births = append(births, l.names()...)
+		}
+	}
+	return births
+}
+
+// firstToEnd is a birth of the life that shows for the shortest time. A join of two streams must end with either,
+// or its IDs would stand for entries that are hidden, and that a renewal may bring back.
+func (h *Head) firstToEnd() (birth frontier.Dot) {
+	soonest := int64(math.MaxInt64)
+	for i := range h.lives {
+		l := &h.lives[i]
+		if deadline := cmp.Or(l.timer.deadline, math.MaxInt64); l.shows && deadline <= soonest {
+			birth, soonest = l.births[len(l.births)-1].dot, deadline
+		}
+	}
+	return birth
 }

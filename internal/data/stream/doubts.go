@@ -3,33 +3,38 @@ package stream
 import (
 	"slices"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/phrase"
 )
 
 // An ID can fail to say which entries its reader has had. The reader is then told so, and how to go on.
 // See journal/decisions/stream-readers.md.
 
-// PastEntries is above the name of every entry, and below all others.
-const PastEntries = ":"
-
-// noteExpired marks the last entry that a deadline hides. Readers pass over those, and another island's renewal may bring them back.
+// noteExpired marks the lives that a deadline hides. Readers pass over their entries, and another island's renewal may bring those back.
 func (s *stream) noteExpired() {
-	if s.LastExpired != nil {
-		s.raise(expiredRow, named(s.LastExpired()))
+	for _, birth := range s.Ended {
+		if !s.has(expiredRowOf(birth)) {
+			s.put(expiredRowOf(birth))
+		}
 	}
+}
+
+func expiredRowOf(birth frontier.Dot) string {
+	return expiredRow + decimal(uint64(birth.Origin)) + " " + decimal(birth.Seq)
+}
+
+// hasComeBack reports whether an entry has been hidden on some island.
+func (s *stream) hasComeBack(id ID) bool {
+	return slices.ContainsFunc(s.Births(id.name()), func(birth frontier.Dot) bool { return s.has(expiredRowOf(birth)) })
 }
 
 // mayRepeat reports whether the way from the end of a run gives entries that have come back, to a reader that may have had them.
 // Such a reader has begun anew while they were hidden, and so in a first run that they do not follow.
 func (s *stream) mayRepeat(end, way ID) bool {
 	part, ok := s.replay(way)
-	if !ok {
-		return false
-	}
-	expired, _ := s.mark(expiredRow)
-	for ; ok && expired != (ID{}) && part.next.after(part.start); part, ok = s.replay(part.next) {
+	for ; ok && s.countUnder(expiredRow) > 0 && part.next.after(part.start); part, ok = s.replay(part.next) {
 		id, has := first(s.inRun(part.from))
-		if !has || id.after(earlier(part.to, expired)) {
+		if !has || id.after(part.to) || !s.hasComeBack(id) {
 			continue
 		}
 		ofEntries := s.roots(part.to)

@@ -165,7 +165,7 @@ func (s *stream) remove(id ID) {
 	if last, _ := s.LastWith(float64(id.tag())); last == name {
 		s.raise(endRow+decimal(id.tag()), id)
 	}
-	s.Put(name, nil)
+	s.delete(name)
 }
 
 func parseTrim(a *arguments) Command {
@@ -261,7 +261,7 @@ func (add *addition) as(s *stream, id ID) {
 		id.ms = max(id.ms, s.now())
 	}
 	s.Event, s.Grows, s.Added = record.EntryAdded, true, id
-	s.Put(id.name(), add.fields)
+	s.Put(id.name(), add.fields, record.ByWeight)
 	s.id(id)
 }
 

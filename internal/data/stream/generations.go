@@ -9,7 +9,7 @@ import (
 
 // A DESTROY may lose a merge, and its group must then have all its deliveries. So it only closes them, and a group that
 // is made in its place is a new generation, whose rows have other names. The host removes a closed generation once
-// every copy has its closing, and so all that could beat that. Below feature level 2, a DESTROY removes its rows at once.
+// every copy has its closing, and so all that could beat that.
 
 const (
 	generationMark = "#"
@@ -34,7 +34,7 @@ func splitRow(row string) (group, generation string, ok bool) {
 func (s *stream) nextGeneration(group string) string {
 	for row := range s.DownFrom(rowsOf(group, generationMark+"~")) {
 		owner, last, ok := splitRow(row)
-		if !ok || owner != group || s.PutAs == nil {
+		if !ok || owner != group {
 			break
 		} else if !s.has(rowsOf(group, last) + closedRow) {
 			return last
@@ -46,16 +46,8 @@ func (s *stream) nextGeneration(group string) string {
 
 func (s *stream) destroy(g *group) {
 	s.Event = record.GroupRemoved
-	s.write(record.Dated, groupRow+g.name, nil)
-	s.close(g.rows)
-}
-
-func (s *stream) close(rows string) {
-	if s.PutAs == nil {
-		s.removeUnder(rows)
-	} else {
-		s.put(rows + closedRow)
-	}
+	s.Put(groupRow+g.name, nil, record.Dated)
+	s.put(g.rows + closedRow)
 }
 
 // sweepGroups does some of the work on generations that are not their group's own.
@@ -81,10 +73,8 @@ func (s *stream) sweepGroups() {
 		case g != nil: // it has lost a merge, but nobody has destroyed it
 			room = s.empty(rows, g, room)
 		default:
-			if room == s.removable(0)/2 { // below feature level 2 it needs all the room
-				s.close(rows)
-			}
-			return
+			s.put(rows + closedRow)
+			room -= costOfRow(rows)
 		}
 		rest, more = first(s.under(ofGroup, pastPrefix(rows[len(ofGroup):])))
 	}

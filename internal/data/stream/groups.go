@@ -323,14 +323,14 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 		if !s.Exists {
 			s.put(tailRow, ID{ms: s.Since}.name())
 		}
-		if isNew && s.SetBy != nil && (atEnd || to != ID{} || generation != "" || s.SetBy(groupRow+name).Seq != 0) {
+		if isNew && (atEnd || to != ID{} || generation != "" || s.SetBy(groupRow+name).Seq != 0) {
 			g.rounds = nil
 			g.beginRound(atEnd, to, s.SetBy(groupRow+name), generation)
 		}
 		if atEnd {
 			to = s.lastGiven()
 		}
-		if !isNew && s.SetBy != nil {
+		if !isNew {
 			s.prepareMove(g, to)
 		}
 		s.move(g, to)

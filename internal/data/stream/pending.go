@@ -133,7 +133,7 @@ func parseAck(a *arguments) Command {
 		g, acked := s.group(name), 0
 		for _, id := range ids {
 			if g != nil && s.has(g.pendingRow(id)) {
-				s.Put(g.pendingRow(id), nil)
+				s.delete(g.pendingRow(id))
 				acked++
 			}
 		}
@@ -281,7 +281,7 @@ func parseClaim(a *arguments) Command {
 					d.count = 1
 				}
 				if pending && s.isGone(id) {
-					s.Put(g.pendingRow(id), nil)
+					s.delete(g.pendingRow(id))
 				} else if (pending || forces) && c.take(s, g, d) {
 					n++
 				}
@@ -319,7 +319,7 @@ func parseAutoClaim(a *arguments) Command {
 				if fields, _ := s.get(left[0].id.name()); !s.hasRoom(n, fields) {
 					break
 				} else if s.isGone(left[0].id) {
-					s.Put(g.pendingRow(left[0].id), nil)
+					s.delete(g.pendingRow(left[0].id))
 					gone = append(gone, left[0].id)
 				} else if c.take(s, g, left[0]) {
 					n++

@@ -16,15 +16,15 @@ import (
 
 // An entry's row has its ID for a name, and its packed fields for a value. The other rows start with these.
 const (
-	runRow     = "run "    // and its start; see run
-	lateRow    = "late "   // and its start; see replay
-	endRow     = "end "    // and a tag: a mark at the run's last entry, once that has been removed
-	tailRow    = "tail"    // the start of the newest run, and who may add to it. Every stream has one
-	sideRow    = "tail "   // and a ticket: the same for a side run, and its keeper; see sides.go
-	expiredRow = "expired" // a mark at the last entry that a deadline has hidden; see doubts.go
-	deletedRow = "deleted" // a mark at the greatest ID that XDEL has removed
-	groupRow   = "group "  // and its name; see group
-	ofGroup    = "of "     // and a group's packed name with any generation, and then one of these:
+	runRow     = "run "     // and its start; see run
+	lateRow    = "late "    // and its start; see replay
+	endRow     = "end "     // and a tag: a mark at the run's last entry, once that has been removed
+	tailRow    = "tail"     // the start of the newest run, and who may add to it. Every stream has one
+	sideRow    = "tail "    // and a ticket: the same for a side run, and its keeper; see sides.go
+	expiredRow = "expired " // and the birth of a life that a deadline has hidden; see doubts.go
+	deletedRow = "deleted"  // a mark at the greatest ID that XDEL has removed
+	groupRow   = "group "   // and its name; see group
+	ofGroup    = "of "      // and a group's packed name with any generation, and then one of these:
 
 	readRow     = "read "     // and a tag and any round: a mark at the last entry of that run which the group has had
 	pendingRow  = "pending "  // and an entry's name; see delivery
@@ -84,10 +84,11 @@ type Rows struct {
 	// Holds is nil if the copy has all the rows that its head names. Otherwise it reports whether the copy has
 	// those from the log that wrote one row: up to that row, or onward too.
 	Holds   func(name string, onward bool) bool
-	Lacks   func(frontier.Frontier) bool // if Holds is set: the copy lacks what some records have made of the key
-	Merges  bool                         // a merge is bringing some of those
-	Deleted bool                         // the key has been deleted before
-	Expired bool                         // or has expired
+	Lacks   func(frontier.Frontier) bool     // if Holds is set: the copy lacks what some records have made of the key
+	Merges  bool                             // a merge is bringing some of those
+	Deleted bool                             // the key has been deleted before
+	Expired bool                             // or has expired
+	Births  func(name string) []frontier.Dot // of the lives that a row is in
 	Now     int64
 
 	// The command may look at so many rows, and give so many bytes. So many others after it want a share.
@@ -96,32 +97,29 @@ type Rows struct {
 	Cramped             bool // with more Bytes, it would have given more
 
 	// The rest is for a write.
-	Put        func(name string, value []byte) // with nil, it deletes. The Index and Value then show that
-	Everywhere func(name string) bool          // for Tend: every copy has that row, and all that its writer had
-	Removable  int                             // if not 0, a removal that may stop short does so after so many rows
-	Hidden     func(name string) bool          // for Tend: that row has gone with an earlier stream, and may yet be restored
-	Written    func(name string) bool          // for Tend: that row has a value or a delete
-	Log        uint64                          // names the host's
-	Epoch      uint64                          // and its epoch
-	Since      uint64                          // an earlier stream under this key may have given IDs up to that time
-	Side       Side                            // for an XADD
-	Merging    func(keeper uint64) bool        // for Tend: a merge has yet to bring that one some records
-	Seed       uint64                          // differs for each command in the mesh
-	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups
-	Away       bool                            // if it is Behind: a split holds others back
-	AppHasMore bool                            // if it is Behind: the app's own node has some of those rows
-	Sampled    bool                            // if it is Behind: it has the last entry of each run, whatever it lacks before those
-	Loose      bool                            // its graph may have forked
-	Coming     func(name string) bool          // if it is Behind: the merge may change that row
+	Put        func(name string, value []byte, how record.Merging) // with nil, it deletes. The Index and Value then show that
+	SetBy      func(name string) frontier.Dot                      // the last write or delete of a row, even a hidden one
+	Ended      []frontier.Dot                                      // the births of the earlier streams that a renewal may bring back
+	Everywhere func(name string) bool                              // for Tend: every copy has that row, and all that its writer had
+	Removable  int                                                 // if not 0, a removal that may stop short does so after so many rows
+	Hidden     func(name string) bool                              // for Tend: that row has gone with an earlier stream, and may yet be restored
+	Written    func(name string) bool                              // for Tend: that row has a value or a delete
+	Log        uint64                                              // names the host's
+	Epoch      uint64                                              // and its epoch
+	Since      uint64                                              // an earlier stream under this key may have given IDs up to that time
+	Side       Side                                                // for an XADD
+	Merging    func(keeper uint64) bool                            // for Tend: a merge has yet to bring that one some records
+	Seed       uint64                                              // differs for each command in the mesh
+	Behind     bool                                                // a merge has yet to bring some rows. Even so, Value is right for those of groups
+	Away       bool                                                // if it is Behind: a split holds others back
+	AppHasMore bool                                                // if it is Behind: the app's own node has some of those rows
+	Sampled    bool                                                // if it is Behind: it has the last entry of each run, whatever it lacks before those
+	Loose      bool                                                // its graph may have forked
+	Coming     func(name string) bool                              // if it is Behind: the merge may change that row
 
 	// Removed reports, if it is Behind, whether a merge is bringing the removal of an entry.
 	// If the host waits for that answer or an earlier one, the command will run again.
 	Removed func(name string) (removed, waits bool)
-
-	// These are nil below feature level 2.
-	PutAs       func(name string, value []byte, how record.Merging)
-	LastExpired func() string                  // the name of the last entry that a deadline hides, or ""
-	SetBy       func(name string) frontier.Dot // the last write or delete of a row, even a hidden one
 }
 
 // A stream is some Rows during one command.
@@ -222,19 +220,13 @@ func (s *stream) put(name string, fields ...string) { s.putAs(record.ByWeight, n
 
 func (s *stream) putAs(how record.Merging, name string, fields ...string) {
 	s.Exists = true
-	s.write(how, name, append([]byte{}, strings.Join(fields, " ")...))
+	s.Put(name, append([]byte{}, strings.Join(fields, " ")...), how)
 }
+
+func (s *stream) delete(name string) { s.Put(name, nil, record.ByWeight) }
 
 // withdraw removes a row, but leaves what another island writes there.
-func (s *stream) withdraw(name string) { s.write(record.Withdraws, name, nil) }
-
-func (s *stream) write(how record.Merging, name string, value []byte) {
-	if s.PutAs == nil {
-		s.Put(name, value)
-	} else {
-		s.PutAs(name, value, how)
-	}
-}
+func (s *stream) withdraw(name string) { s.Put(name, nil, record.Withdraws) }
 
 // A mark is an ID that only rises, and so outlasts another island's delete.
 func (s *stream) mark(name string) (_ ID, ok bool) {
@@ -320,7 +312,7 @@ func StartOf(name string) string {
 func Loaded(name string, value []byte) (_ []byte, problem string) {
 	kind, _, _ := strings.Cut(name, " ")
 	switch fields := Unpack(value); {
-	case kind == tailRow, name == deletedRow, name == expiredRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == groupRow, kind+" " == ofGroup:
+	case kind == tailRow, name == deletedRow, kind+" " == expiredRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == groupRow, kind+" " == ofGroup:
 	case !named(name).minted() || named(name).name() != name || named(name).ms > maxTime:
 		return nil, "a stream takes only the IDs that Atoll has given"
 	case len(fields) == 0 || len(fields)%2 != 0 || len(value) > MaxEntryBytes:

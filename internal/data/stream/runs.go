@@ -362,7 +362,7 @@ func (s *stream) forget(tip ID) {
 	groups := slices.Collect(s.under(groupRow, ""))
 	drop := func(name string) {
 		if s.has(name) {
-			s.Put(name, nil)
+			s.delete(name)
 		}
 	}
 	for _, r := range gone {

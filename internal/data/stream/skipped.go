@@ -7,7 +7,7 @@ import (
 )
 
 // A group's mark in a run passes over the entries that were removed before it read them. A restore can bring those back.
-// So from feature level 2 the group keeps their numbers, and takes any entry that has one for new.
+// So the group keeps their numbers, and takes any entry that has one for new.
 
 // A gap is the numbers from one to another in a run.
 type gap struct{ first, last uint64 }
@@ -53,9 +53,6 @@ func (s *stream) restored(g *group) iter.Seq[ID] {
 
 // noteGaps comes before a group's mark in a run is raised past some of the given entries.
 func (s *stream) noteGaps(g *group, tag uint64, given []ID) {
-	if s.PutAs == nil {
-		return
-	}
 	old, place := s.gapsOf(g, tag), s.placeIn(g, tag).number()
 	gaps := slices.Clone(old)
 	for _, id := range given {

@@ -91,6 +91,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 			v.Type, v.Head, v.Value = head.Type, &head, func(name string) ([]byte, bool) {
 				return s.shownValue(&head, record.AppendRowKey(nil, head.Type, key, name))
 			}
+			v.Row = func(name string) record.State { return s.Latest(record.AppendRowKey(nil, head.Type, key, name)) }
 			if v.Index = s.draftOf(key, &head).Index; !s.mayRead(key, state, &head) {
 				v.Status = collection.Unsettled
 			}

@@ -75,7 +75,7 @@ func (s *sequencer) lookAt(st *step) *opened {
 	if !state.HasHead() {
 		head = state.Head()
 	}
-	*o = opened{step: *st, is: true, kind: t, state: state, head: head, edit: record.Edit{Type: t, First: s.builder.Next()}}
+	*o = opened{step: *st, is: true, kind: t, state: state, head: head, edit: record.Edit{Type: t, First: s.builder.Next(), Chore: s.isChore()}}
 	if !head.Exists {
 		o.stamp = max(s.turns.stamp, state.Stamp(), s.turns.under.LeastStamp(state), head.LeastStamp(t, o.edit.First))
 		o.edit.Born = o.stamp
@@ -105,7 +105,7 @@ func (s *sequencer) closeRows() {
 	if e.Adds && o.state.Worn() {
 		s.tooLarge()
 	}
-	e.Event, e.Now, e.Chore = o.event, s.clock.Now, s.isChore()
+	e.Event, e.Now = o.event, s.clock.Now
 	e.Left, e.Sure = s.memberLeft(o)
 	s.claim(&o.step)
 	op.Absent, op.RestsOn = s.absent(op, o.state), s.restsOn(op)

@@ -24,7 +24,7 @@ func (s *sequencer) runOnStream(st *step) record.Result {
 	after, command := stream.CutFollowed(st.op.Value)
 	result, outcome := s.inStream(st, func(o *opened) *stream.Outcome {
 		if st.op.Kind == record.AddEntry && end != nil && len(s.lackedBy(st, o.head.Live)) == 0 && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
-			put := func(name string, value []byte) { s.putRow(st, name, value, record.ByWeight) }
+			put := func(name string, value []byte, how record.Merging) { s.putRow(st, name, value, how) }
 			if outcome := stream.AddNext(command, end.id, &stream.Rows{Now: s.clock.Now, Bytes: MaxToldBytes, Put: put}); outcome != nil {
 				return outcome
 			}
@@ -147,14 +147,13 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 			return !exists, s.veto == unfetched
 		}
 	}
-	put := func(name string, value []byte, how record.Merging) {
+	rows.SetBy = func(name string) frontier.Dot { return v.Row(name).SetBy() }
+	rows.Put = func(name string, value []byte, how record.Merging) {
 		s.putRow(st, name, value, how)
 		draft.Follow(record.TypeStream, []byte(name), value, value != nil)
 		draft.next = s.pending.next
 	}
-	rows.Put = func(name string, value []byte) { put(name, value, record.ByWeight) }
-	rows.PutAs, rows.SetBy = put, func(name string) frontier.Dot { return v.Row(name).SetBy() }
-	rows.LastExpired = func() string { return v.LastExpired(s.store.LastRows(key, record.TypeStream, stream.PastEntries)) }
+	rows.Ended = head.EndedStreams()
 	return v, rows
 }
 

@@ -107,8 +107,11 @@ func (sel *selection) open(key []byte) collection.View {
 		sel.needWhole(key)
 	}
 	v := collection.View{Exists: true, Type: m.head.Type, Index: &m.shown, Value: sel.value, Head: sel.head}
+	if v.Type == record.TypeStream {
+		v.Row = sel.rowState
+	}
 	if parted := sel.budget.Parted; parted != nil {
-		v.Row, v.Lacks = sel.rowState, func(records frontier.Frontier) bool { return parted(key, record.TiedTo(s.Needed(key, records))) }
+		v.Lacks = func(records frontier.Frontier) bool { return parted(key, record.TiedTo(s.Needed(key, records))) }
 	}
 	return v
 }

@@ -5,7 +5,6 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
-	"atoll/internal/data/stream"
 )
 
 // A stream is loose from a change that may have forked it, until a Tidier finds that it needs no tending. Only a host's looks.
@@ -66,28 +65,6 @@ func (s *Store) IsLoose(key []byte) bool {
 	return m != nil && m.loose
 }
 
-// LastRows gives the greatest name, up to one, of a key's shown rows of a type, and that of its hidden ones.
-func (s *Store) LastRows(key []byte, t record.Type, upTo string) []string {
-	defer s.mu.read().RUnlock()
-	return s.collections.byKey[string(key)].lastRows(t, upTo)
-}
-
-func (m *members) lastRows(t record.Type, upTo string) (names []string) {
-	look := func(index *collection.Index) {
-		for name := range index.DownFrom(upTo) {
-			names = append(names, name)
-			break
-		}
-	}
-	if m != nil && m.head.Type == t {
-		look(&m.shown)
-	}
-	if m != nil && m.extras != nil {
-		look(&m.hidden[t])
-	}
-	return names
-}
-
 // HasLooseStreams reports whether Tidier.NextStreams may have work. It takes no lock.
 func (s *Store) HasLooseStreams() bool {
 	return s.collections.anyLoose.Load() || s.awaitedFloorHasRisen()
@@ -129,9 +106,8 @@ func (t *tidyTurn) wouldTend(m *members) (writes bool) {
 	sel := selection{store: t.store, query: &collection.Query{Type: record.TypeStream, By: collection.Name}, budget: &collection.Budget{Work: collection.MaxWork}, snapshot: -1}
 	v := sel.open([]byte(m.key))
 	rows := v.Stream(sel.key, sel.budget, 0)
-	rows.Put = func(string, []byte) { writes, t.left = true, t.left-1 }
+	rows.Put = func(string, []byte, record.Merging) { writes, t.left = true, t.left-1 }
 	rows.Merging = func(uint64) bool { return false } // only the host can tell
-	v.Row, rows.LastExpired = sel.rowState, func() string { return v.LastExpired(m.lastRows(record.TypeStream, stream.PastEntries)) }
 	outcome, tip := v.Tend(rows, t.store.Floor())
 	if m.tip = tip; !writes {
 		t.store.noteAwaited(m.key, outcome.Awaited)

@@ -17,7 +17,7 @@ type headLife struct {
 	timers  timers
 	latest  rank  // of its cells
 	pinned  int64 // the floor of the last edit that followed a doubt
-	wrote   int64 // when a member last changed, as a Clock's Now
+	wrote   int64 // when a cell was last written, as a Clock's Now
 
 	passed int64 // a host has found that this deadline has come
 	leapt  bool  // but perhaps only by a clock's leap

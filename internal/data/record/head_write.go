@@ -206,8 +206,8 @@ func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []S
 		n.by(&by)
 		return n.state()
 	}
-	if l.wrote, l.shows = max(l.wrote, e.Now), e.Left; e.Adds {
-		if l.pinned = max(l.pinned, in.pinned); e.Type != TypeHash {
+	if l.shows = e.Left; e.Adds {
+		if l.wrote, l.pinned = max(l.wrote, e.Now), max(l.pinned, in.pinned); e.Type != TypeHash {
 			l.latest = n.w.rank()
 		}
 		n.tops[e.Type] = n.tops[e.Type].max(l.latest)

@@ -162,7 +162,7 @@ func (x *islands) Add(at, row int, amount int64, now, deadline int) {
 		x.writeRow(at, row, now, deadline, record.Op{Kind: record.AddScore, Value: strconv.AppendInt(nil, amount, 10)})
 	case row > 0:
 		x.writeRow(at, row, now, deadline, incr)
-	case deadline != 0 && x.Read(at, now).Values == [lives.Rows]int64{}: // as a limiter does
+	case deadline != 0 && x.Read(at, now).Values == [lives.Rows]int64{} && x.Claims(at) == 0: // as a limiter does
 		x.do(at, now, incr, timed(record.Op{Kind: record.Expire, Key: mergedKey}, deadline))
 	default:
 		x.do(at, now, incr)

@@ -92,6 +92,7 @@ func (h *Head) settle() {
 	for i := range h.lives {
 		l := &h.lives[i]
 		l.timer = l.longest(h.pins)
+		l.retime(h.pins)
 		l.mayShow = l.kind == h.Type && l.runs() && !h.isTaken(l) && h.mayStand(l)
 		if l.mayShow {
 			h.Live = h.Live.Union(h.untaken(l, l.records))

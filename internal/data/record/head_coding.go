@@ -12,7 +12,7 @@ import (
 //	value   = headMark, role, and for a head: word, origins, tops, lives, removals, and any from before format 8
 //	word    = event, flags, the step's count and log; if a flag says so: deadline, setting, due
 //	tops    = top, its signer, pins, a bit for each type that has a top, and those
-//	life    = kind, flags, births, records, latest, wrote; by the flags: timers, passed, pinned, notice, idle, adopts
+//	life    = kind, flags, births, signer, records, latest, wrote; by the flags: timers, passed, pinned, notice, idle, adopts
 //	removal = kind, form, dot, signer, lives, held, lacked, under, again
 //
 // Stamps and times are distances from the sibling's stamp. Roles and flags have room for packed members.
@@ -204,6 +204,7 @@ func (c headCoder) appendLife(b []byte, l *headLife) []byte {
 	for _, birth := range l.births {
 		b = c.appendRank(b, birth)
 	}
+	b = c.appendSigner(b, l.begunBy, c.stamp)
 	if b = wire.AppendInt(c.appendRank(c.appendRecords(b, l.records), l.latest), l.wrote-c.stamp); len(l.timers) > 0 {
 		b = c.appendTimers(b, l.timers, l.names(), c.stamp)
 	}
@@ -235,6 +236,7 @@ func (c headCoder) readLife(r *wire.Reader) (l headLife) {
 	if len(l.births) == 0 || l.kind >= Types || flags >= lifeUnknown {
 		r.Fail()
 	}
+	l.begunBy = c.readSigner(r, c.stamp)
 	if l.records, l.latest, l.wrote = c.readRecords(r), c.readRank(r), c.stamp+r.Int(); flags&lifeHasTimers != 0 {
 		l.timers = c.readTimers(r, l.names(), c.stamp)
 	}

@@ -15,9 +15,10 @@ type headLife struct {
 	idle    frontier.Frontier // the last of those, if no app has written a cell by them
 	adopts  frontier.Frontier // the records from before disk format 8 whose rows are its cells
 	timers  timers
-	latest  rank  // of its cells
-	pinned  int64 // the floor of the last edit that followed a doubt
-	wrote   int64 // when a cell was last written, as a Clock's Now
+	begunBy signer // zero once it has been fused
+	latest  rank   // of its cells
+	pinned  int64  // the floor of the last edit that followed a doubt
+	wrote   int64  // when a cell was last written, as a Clock's Now
 
 	passed int64 // a host has found that this deadline has come
 	leapt  bool  // but perhaps only by a clock's leap
@@ -86,6 +87,17 @@ func (l *headLife) longest(held pins) timer {
 	return l.timers.longest(l.names(), held)
 }
 
+// retime gives a life that a write in doubt has begun the deadline that its app has since given the key.
+func (l *headLife) retime(held pins) {
+	for _, p := range held {
+		isLater := func(t timer) bool { return t.by.stamp >= p.Floor }
+		if p.kind == afterRetime && p.covers(l.begunBy) && l.runs() && l.timer.deadline != p.timer.deadline && !slices.ContainsFunc(l.timers, isLater) {
+			l.timers = l.timers.overruled(l.names(), p)
+			l.timer = l.longest(held)
+		}
+	}
+}
+
 func (l *headLife) runs() bool    { return !Due(l.timer.deadline, l.passed) }
 func (l *headLife) noticed() bool { return l.notice != frontier.Dot{} }
 
@@ -138,6 +150,9 @@ func (l *headLife) fuse(other *headLife) {
 		l.shows, l.notice = other.shows, other.notice
 	case !knows || len(other.births) > len(l.births):
 		l.shows, l.notice = l.shows || other.shows, frontier.Dot{}
+	}
+	if !slices.Equal(l.births, other.births) {
+		l.begunBy = signer{}
 	}
 	byDot := func(a, b rank) int { return CompareDots(a.dot, b.dot) }
 	l.births = slices.Compact(sortedTogether(l.births, other.births, byDot))

@@ -221,7 +221,7 @@ func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []S
 func (n *headWrite) begin(e *Edit, op *Op) *headLife {
 	n.forget()
 	birth := rank{e.Born, e.First}
-	l := headLife{kind: e.Type, births: []rank{birth}, latest: birth, timers: firstTimers(e.First, op)}
+	l := headLife{kind: e.Type, births: []rank{birth}, latest: birth, begunBy: op.signer(Write{Stamp: e.Born, Writer: n.w.Writer}), timers: firstTimers(e.First, op)}
 	if l.touch(e.First.Seq, n.w.Dot, true); e.Type == TypeHash {
 		n.tokens = append(n.tokens, e.First)
 	}

@@ -34,7 +34,7 @@ func TestAnAddThatADelHasBeatenOutlastsTheNextWriteOfItsSet(t *testing.T) {
 		joined.do(delAfterDoubt(stamp + 100))
 		add(joined, "new")
 		joined.merge(left)
-		if joined.do(c.ops...); (joined.veto == record.Unmerged) != (c.adds > 2) {
+		if joined.do(c.ops...); joined.veto != record.Applied {
 			t.Errorf("%s has the veto %v", name, joined.veto)
 		}
 		for range c.adds/50 + 1 {
@@ -42,7 +42,6 @@ func TestAnAddThatADelHasBeatenOutlastsTheNextWriteOfItsSet(t *testing.T) {
 				joined.tidyRows()
 			}
 		}
-		joined.do(c.ops...)
 		left.merge(joined)
 		if moved, _, _ := left.store.Members([]byte("to")); len(c.ops) > 1 && moved.Len() != 1 {
 			t.Errorf("%s has moved %d members", name, moved.Len())
@@ -67,7 +66,7 @@ func TestReplacingASetInAMergeKeepsABeatenAdd(t *testing.T) {
 			}
 			return records.Minus(a.held), nil
 		}
-		if a.do(record.Op{Key: mergedKey, Value: []byte("text")}); (a.veto == record.Applied) != cut {
+		if a.do(record.Op{Key: mergedKey, Value: []byte("text")}); a.veto != record.Applied {
 			t.Errorf("cut off: %v; the veto is %v", cut, a.veto)
 		}
 		if a.merge(b.site); a.conflicts()&1 == 0 {

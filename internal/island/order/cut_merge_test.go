@@ -79,24 +79,24 @@ func TestEverySavedWriteOutlastsCutMerges(t *testing.T) {
 	}
 }
 
-func TestADelInACutMergeLeavesTheUnseenAsConflicts(t *testing.T) {
+// Each wants the writes that site a shows and lists in the end.
+func TestADelInACutMergeErasesNothingUnseen(t *testing.T) {
 	const tended = "a put stream; b meets a; b put stream; a glimpses b; a put stream; b glimpses a; b tends; "
-	for story, listed := range map[string]writeSet{
-		tended + "a DEL": 2,
-		tended + "b tends; c meets b; c tends; a put string; a DEL; a put stream; a DEL": 2,
-		// The head that site a has emptied loses.
-		"a writes-off; a put hash g; b add hash h; a DEL; c put hash f; a glimpses b; a glimpses b": 2,
-		// The head comes ahead of the history, which says that the member has lost.
-		"a put zset f; b glimpses a; b DEL; a glimpses b; a add zset f":               1,
-		"a put zset f; b glimpses a; b put string; b DEL; a glimpses b; a add zset f": 1,
+	for story, want := range map[string][2]writeSet{
+		tended + "a DEL": {2, 0},
+		tended + "b tends; c meets b; c tends; a put string; a DEL; a put stream; a DEL":            {0, 2},
+		"a writes-off; a put hash g; b add hash h; a DEL; c put hash f; a glimpses b; a glimpses b": {2 + 4, 0},
+		"a put zset f; b glimpses a; b DEL; a glimpses b; a add zset f":                             {1 + 2, 0},
+		"a put zset f; b glimpses a; b put string; b DEL; a glimpses b; a add zset f":               {4, 1},
 	} {
-		if x, problem := tellToTheHeal(strings.Split(story, ";")); problem != "" || x.sites["a"].listed&listed == 0 {
-			t.Errorf("%s lists %d, want %d; %s", story, x.sites["a"].listed, listed, problem)
+		x, problem := tellToTheHeal(strings.Split(story, ";"))
+		if shown, _ := x.sites["a"].shown(); problem != "" || want != [2]writeSet{shown, x.sites["a"].listed} {
+			t.Errorf("%s shows %d and lists %d, want %d; %s", story, shown, x.sites["a"].listed, want, problem)
 		}
 	}
 }
 
-func TestAStreamWhoseRowsWereAllWrittenOffIsOnlyVacated(t *testing.T) {
+func TestAStreamWhoseRowsWereAllWrittenOffIsBackWithThem(t *testing.T) {
 	x, problem := tellToTheHeal(strings.Split("c writes-off; b add stream g; c glimpses b; c tidies", ";"))
 	if shown, _ := x.sites["a"].shown(); shown != 1 || problem != "" {
 		t.Errorf("it shows %d; %s", shown, problem)

@@ -14,7 +14,7 @@ func TestAConditionOnAMissingKeyNoticesAWriteThatHasBeenFreed(t *testing.T) {
 			x, _ := tell(strings.Split(before, ";"))
 			a := x.sites["a"]
 			seen := cmp.Or(a.store.Inspect(mergedKey).Version, record.FirstMissing)
-			for step := range strings.SplitSeq(between+"; a settles; a frees; a frees", ";") {
+			for step := range strings.SplitSeq(between+"; a settles; a tidies; a settles; a frees; a frees", ";") {
 				x.run(strings.Fields(step))
 			}
 			if a.store.State(mergedKey).Written() {

@@ -11,7 +11,7 @@ import (
 
 // The members are conflicts, though none has a rival or is archived.
 func TestAKeyWhoseMembersHaveLapsedIsAmongTheConflicted(t *testing.T) {
-	x, _ := tell(strings.Split("a put hash f; b meets a; b put hash g; a glimpses b; "+expiresAtA+"a meets b", ";"))
+	x, _ := tell(strings.Split("a put hash f; b meets a; "+expiresAtA+"b put hash g; a meets b", ";"))
 	for name, s := range map[string]*store.Store{"the host": x.sites["a"].store, "a new keeper": store.New()} {
 		_ = x.sites["a"].store.Export(nil, s.Import)
 		if !isAmongTheConflicted(s) || len(s.Inspect(mergedKey).Conflicts) == 0 {

@@ -83,12 +83,13 @@ func TestAReplacedValueIsNotListedAfterItsOwnIslandHasArchivedARival(t *testing.
 	}
 }
 
-// Site a goes on showing its field, since b has replaced the string that beat it. Meanwhile c has archived the field.
-func TestAMemberThatAnotherIslandHasArchivedGoesWithANewVersion(t *testing.T) {
+// Site b has replaced the string that beat a's field. The field has lost all the same, whether or not c's chore has come.
+func TestAMemberThatHasLostToAStringStaysLostOnceThatIsReplaced(t *testing.T) {
 	const story = "a HSET a 1; c SET 2; b HSET b 3; b meets c; b HSET b 4; c meets a; c tidies; a meets b"
-	before, after := play(story).store, play(story+"; a meets c").store
-	if was, is := contents(t, before), contents(t, after); len(was) != 2 || len(is) != 1 || after.State(mergedKey).Version() <= before.State(mergedKey).Version() {
-		t.Errorf("%v at %s became %v at %s", was, before.State(mergedKey).Version(), is, after.State(mergedKey).Version())
+	for _, s := range []*site{play(story), play(story + "; a meets c")} {
+		if got := contents(t, s.store); len(got) != 1 || got["b"] != "4" || s.losers(0) != "1 2" {
+			t.Errorf("it has %v, and the conflicts %q", got, s.losers(0))
+		}
 	}
 }
 
@@ -107,6 +108,9 @@ func TestAnExpiryKeepsABeatenAddThatIsNotYetArchived(t *testing.T) {
 			s.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 500})
 		}
 		joined.merge(left)
+		for range 4 { // the merge has ended
+			joined.store.Review(joined.held, true)
+		}
 		if archived {
 			joined.tidyRows()
 		}

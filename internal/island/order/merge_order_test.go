@@ -51,7 +51,7 @@ func TestTheOrderOfMeetingsDecidesNoMembersLoss(t *testing.T) {
 	for story, want := range map[string]writeSet{
 		// A chore would fold the heads that a third one ranks between, or drop one that beats it.
 		"a put hash f; c put stream; b put hash g":                                          4,
-		"a put zset f; c put zset g; b put hash h; c DEL":                                   0,
+		"a put zset f; c put zset g; b put hash h; c DEL":                                   4,
 		"a put hash g; b put hash f; c meets a; a DEL; c put hash f; b DEL":                 0,
 		"c put zset h; b put set h; a put set g; c meets b; b EXPIRE 3; b waits 9; b reads": 4,
 		// A head loses, and the write that has replaced it wins.
@@ -66,12 +66,12 @@ func TestTheOrderOfMeetingsDecidesNoMembersLoss(t *testing.T) {
 // The first two to meet find that a member has lost, or that the key is overdue or has no member. The third then brings a write that bears on that.
 func TestWhatTwoSitesFindBetweenThemDecidesNothing(t *testing.T) {
 	for story, want := range map[string]writeSet{
-		"c put stream; b settles; b put stream; a DEL?; c put stream":                                                                                 2 + 4,
+		"c put stream; b settles; b put stream; a DEL?; c put stream":                                                                                 4,
 		"b put stream; a put zset f; b DEL; c meets b; b put zset g":                                                                                  2 + 4,
 		"a put set h; b put stream; c put set g; c meets a; c put set h":                                                                              8 + 4,
 		"a add zset h; b put stream; c put zset g; c meets a; c put zset f":                                                                           8 + 4,
 		"b put hash g; c put hash g; a meets c; a DEL; c remove hash g":                                                                               0,
-		"a put zset f; b put zset f; a meets b; b EXPIRE 15; b meets a; a add zset g; c meets b; b add zset g; a waits 20; a reads; b reads; c reads": 0,
+		"a put zset f; b put zset f; a meets b; b EXPIRE 15; b meets a; a add zset g; c meets b; b add zset g; a waits 20; a reads; b reads; c reads": 2 + 4 + 8,
 	} {
 		if got := inEveryOrder(t, story, thirdAway, thirdUnknown); !slices.Equal(got, []writeSet{want}) {
 			t.Errorf("%s gives %v, want %d", story, got, want)
@@ -124,10 +124,10 @@ func TestARenewalBringsBackWhatHasExpiredAtEachOfTwoSites(t *testing.T) {
 	}
 }
 
-func TestARenewedHashThatWasEmptiedBringsNothingBack(t *testing.T) {
+func TestARenewedHashThatWasEmptiedBringsBackOnlyWhatNobodyHasRemoved(t *testing.T) {
 	const story = "a put hash f; a EXPIRE 9; b meets a; c meets a; b EXPIRE 999; c put hash g; a waits 9; c reads; a put hash h; a meets b; "
 	x, problem := tell(strings.Split(story+"a remove hash f; a remove hash h; a put hash i; a meets c", ";"))
-	if shown, _ := x.sites["a"].shown(); problem != "" || shown != 8 {
+	if shown, _ := x.sites["a"].shown(); problem != "" || shown != 2+8 {
 		t.Errorf("it shows %d; %s", shown, problem)
 	}
 }

@@ -22,11 +22,10 @@ func TestAStringsDelBeatsOnlyEarlierAdds(t *testing.T) {
 		types, steps  string
 		shown, listed writeSet
 	}{
-		{"set zset", start + "a put T g; a meets b", 4, 1},
+		{"set zset stream", start + "a put T g; a meets b", 4, 1},
 		{"set zset", start + "a put T g; a meets b; a put T h; b add string; a meets b", 4 + 8, 1 + 16},
-		{"set zset", start + "a put T g; b add string; a meets b", 8, 1 + 4},
+		{"set zset", start + "a put T g; b add string; a meets b", 4, 1 + 8},
 		{"set zset stream", start + "a meets b", 0, 1},
-		{"stream", start + "a put T g; a meets b", 1 + 4, 0},
 		{"hash", start + "a put T g; a meets b", 0, 1 + 4},
 	} {
 		for kind := range strings.FieldsSeq(c.types) {

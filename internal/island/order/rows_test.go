@@ -135,15 +135,21 @@ func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 		var batches []record.Batch
 		for n := range 60 {
 			s := sites[r.IntN(3)]
-			before, members := s.store.State(mergedKey), contents(t, s.store)
+			read := func() map[string]string { // at the time of the next command
+				if ends := record.EndOps(s.store.Overdue([][]byte{mergedKey}, stamp+2)); ends != nil {
+					batches, stamp = append(batches, s.do(ends...)), stamp-2
+				}
+				return contents(t, s.store)
+			}
+			members := read()
 			switch r.IntN(6) {
 			case 0, 1:
 				s.merge(sites[r.IntN(3)])
-				members = contents(t, s.store)
+				members = read()
 			case 2:
 				if ops := s.chores(new(record.Holders)); ops != nil {
 					listed := s.losers(0)
-					if batches = append(batches, s.do(ops...)); s.losers(0) != listed && !record.Due(before.Deadline(), stamp) {
+					if batches = append(batches, s.do(ops...)); s.losers(0) != listed {
 						t.Fatalf("seed %d, step %d: archiving has changed the conflicts from %q to %q", seed, n, listed, s.losers(0))
 					}
 				}
@@ -153,11 +159,10 @@ func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 					ops[0] = delAfterDoubt(stamp + 10 - r.Int64N(30))
 				}
 				batches = append(batches, s.do(ops...))
-				members = modelled(members, ops, s.results, record.Due(before.Deadline(), stamp))
-				before = record.State{}
+				members = modelled(members, ops, s.results)
 			}
 			after := s.store.State(mergedKey)
-			if got := contents(t, s.store); !maps.Equal(got, members) && !record.Due(before.Deadline(), stamp) {
+			if got := contents(t, s.store); !maps.Equal(got, members) {
 				t.Fatalf("seed %d, step %d: the members are %v, want %v", seed, n, got, members)
 			}
 			if s.version > after.Version() {
@@ -244,9 +249,9 @@ func TestADelOfASetBeatsOnlyTheAddsThatAreAsEarlyAsItsSessionsUncertainOne(t *te
 }
 
 // modelled is what Redis would make of some members, whatever merges have brought them together.
-func modelled(members map[string]string, ops []record.Op, results []record.Result, overdue bool) map[string]string {
+func modelled(members map[string]string, ops []record.Op, results []record.Result) map[string]string {
 	op := ops[len(ops)-1]
-	if overdue || len(ops) == 1 && (op.Kind == record.Set || op.Kind == record.Del) {
+	if len(ops) == 1 && (op.Kind == record.Set || op.Kind == record.Del) {
 		clear(members)
 	}
 	if len(ops) == 1 || results[0].Status == record.OtherType {

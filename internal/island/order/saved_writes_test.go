@@ -90,6 +90,7 @@ func (x *tale) run(words []string) {
 		s.store.Holds(s.held)
 		s.hear(x.sites[last])
 		s.doAny(s.store.Orphans(1 << 20))
+		s.doAny(record.EndOps(s.store.Overdue([][]byte{mergedKey}, 0))) // as any reader would, if the merge has changed which lives show
 		s.knows |= x.sites[last].knows
 		maps.Copy(s.heardOf, x.sites[last].heardOf)
 	case "glimpses":
@@ -103,7 +104,7 @@ func (x *tale) run(words []string) {
 		x.now += number
 	case "reads", "parts", "rejoins", "packs": // no rule depends on which nodes a site misses, or on its files
 	case "tidies":
-		s.doAny(s.chores(x.holders(s)))
+		s.tidyAll(x.holders(s))
 	case "frees":
 		keys, _, _ := s.store.Freeable(0, 100)
 		for _, key := range keys {
@@ -172,6 +173,13 @@ func (x *tale) holders(s *teller) *record.Holders {
 func (s *site) chores(holders *record.Holders) []record.Op {
 	var tidier store.Tidier
 	return append(tidier.Next(s.store, 100, true), tidier.NextLives(s.store, 100, holders, s.held)...)
+}
+
+// tidyAll goes round often enough for a notice, a drop, and the rows of that life.
+func (s *site) tidyAll(holders *record.Holders) {
+	for range 4 {
+		s.doAny(s.chores(holders))
+	}
 }
 
 // endIfDue runs at the time of the next command.
@@ -342,9 +350,9 @@ func TestExpiryAndFreeingKeepWhatALaterMergeNeeds(t *testing.T) {
 		name, types, steps string
 		shown, listed      writeSet
 	}{
-		{"a member is written again, and expires again", "hash zset", renewed + ends + "a put T f; " + ends + "a meets b", 2 + 4, 0},
+		{"a member is written again, and expires again", "hash zset", renewed + ends + "a put T f; " + ends + "a meets b", 1 + 2, 0},
 		{"a member is replaced before the expiry", "hash zset", renewed + "a put T f; " + ends + "a put T h; a meets b", 2 + 4 + 8, 0},
-		{"the next hash is deleted", "hash", renewed + ends + "a put T f; a DEL; a meets b", 0, 2},
+		{"the next hash is deleted", "hash", renewed + ends + "a put T f; a DEL; a meets b", 1 + 2, 0},
 		{"a string takes the name", "hash set zset stream", renewed + ends + "a put string; a put string; a tidies; a meets b; a put string", 16, 1 + 2},
 		{"another type takes the name", "hash zset stream", renewed + ends + "a put set; a tidies; a meets b", 4, 1 + 2},
 		{"the name is used again with no split", "hash set zset", "a put T f; " + ends + "a add string; a DEL; a put set; " + ends + "a DEL?; a put zset", 8, 0},

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -20,10 +21,9 @@ func TestAWriteAfterAnExpiryLeavesARenewedMemberAsAConflict(t *testing.T) {
 	}{
 		{"hash zset", renewed + "a add T f", 1 + 2 + 4, 0},
 		{"hash zset", renewed + "a put T f; a tidies; " + expiresAtA + "a put T f", 2 + 8, 1},
-		{"hash zset", renewed + "a put T f; a parts; " + expiresAtA + "a put T f", 2 + 8, 1 + 4},
+		{"hash zset", renewed + "a put T f; a parts; " + expiresAtA + "a put T f", 2 + 8, 1},
 		{"hash zset", renewed + "a put T f; a put string", 8, 1 + 2},
-		{"hash", renewed + "a put T f; a DEL; a tidies", 0, 1 + 2},
-		{"zset", renewed + "a put T f; a DEL; a tidies", 2, 1},
+		{"hash zset", renewed + "a put T f; a DEL; a tidies", 1 + 2, 0},
 		{"hash zset", split + expiresAtA + "a put T f", 4, 0},
 		{"hash zset", split + expiresAtA + "a put T f; a DEL; a put string", 8, 0},
 	} {
@@ -40,10 +40,21 @@ func TestAWriteAfterAnExpiryLeavesARenewedMemberAsAConflict(t *testing.T) {
 	}
 }
 
-func TestAMemberThatOftenExpiresInASplitTakesOneShelf(t *testing.T) {
-	x, _ := tell(strings.Split("a parts; "+strings.Repeat("a add hash f; "+expiresAtA, 20)+"a add hash f", ";"))
-	if hidden, _ := x.sites["a"].store.Markers(); hidden != 1 {
-		t.Errorf("%d rows are hidden", hidden)
+// The other sites have left with the first count, and have not been told of any later one.
+func TestAMemberThatOftenExpiresInASplitKeepsOnlyTheCountThatMayBeRenewed(t *testing.T) {
+	x, _ := tell(strings.Split("a add hash f; b meets a; b EXPIRE 9999", ";"))
+	a, row := x.sites["a"], record.AppendRowKey(nil, record.TypeHash, mergedKey, "f")
+	told := a.held
+	for range 20 {
+		x.goOn(expiresAtA + "a add hash f")
+		a.tidyAll(&record.Holders{Here: a.held, Away: []record.Absentee{{Untold: a.held.Minus(told)}}})
+	}
+	cells, lives := slices.Collect(a.store.State(row).Writes), new(a.store.State(mergedKey).Head()).Lives()
+	if x.goOn("a meets b"); len(cells) != 2 || len(lives) != 2 {
+		t.Errorf("it has %d cells in %d lives", len(cells), len(lives))
+	}
+	if shown, _ := a.shown(); shown != 1+1<<20 {
+		t.Errorf("it shows %b", shown)
 	}
 }
 
@@ -86,16 +97,15 @@ func TestAWriteOverMuchExpiredDataRunsAndKeepsItForARenewal(t *testing.T) {
 		b.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1e6})
 		a.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
 		largest := a.doInBatches(write...)
-		if value, _ := a.store.State(write[c.fields].Key).Value(nil); string(value) != "v" || a.losers(0) != "" || largest > maxEncodedBytes {
-			t.Errorf("%v: a field has %d bytes, the conflicts %d, and a batch %d", c, len(value), len(a.losers(0)), largest)
-		}
-		if shelves, _ := a.store.Markers(); shelves != c.fields {
-			t.Errorf("%v: %d shelves", c, shelves)
+		// Only what the batch has no room for is a conflict before the renewal is known.
+		early, spare := strings.Count(a.losers(0), "\x00"), max(c.fields*c.size-maxEncodedBytes/2, 0)
+		if value, _ := a.store.State(write[c.fields].Key).Value(nil); string(value) != "v" || early > spare+min(spare, 2*c.size) || largest > maxEncodedBytes {
+			t.Errorf("%v: a field has %d bytes, the conflicts %d, and a batch %d", c, len(value), early, largest)
 		}
 		a.merge(b)
 		a.doAny(new(store.Tidier).Next(a.store, 100, true))
-		if !strings.Contains(a.losers(0), string(make([]byte, c.size))) {
-			t.Errorf("%v: no renewed value is a conflict", c)
+		if lost := strings.Count(a.losers(0), "\x00"); lost != c.fields*c.size {
+			t.Errorf("%v: the conflicts have %d bytes of the renewed values", c, lost)
 		}
 	}
 }

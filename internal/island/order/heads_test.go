@@ -1,0 +1,82 @@
+package order
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"atoll/internal/data/record"
+)
+
+func (s *site) onRow(t record.Type, kind record.Kind, name string) {
+	s.do(record.OpenOp(t, mergedKey, 1), record.Op{Kind: kind, Key: record.AppendRowKey(nil, t, mergedKey, name), Value: []byte("1")})
+}
+
+// No life is dropped here, as between two roll calls. The other site leaves with one in the middle, and adds to it.
+func TestAKeyThatIsAlwaysMadeAgainKeepsASmallHead(t *testing.T) {
+	for _, kind := range []record.Type{record.TypeHash, record.TypeSortedSet} {
+		for _, byDel := range []bool{false, true} {
+			now := int64(1000)
+			busy, other := newSite(1, &now), newSite(2, &now)
+			var sizes []int
+			for n := range 600 {
+				if busy.onRow(kind, record.Set, "job"); n == 300 {
+					other.merge(busy)
+					other.onRow(kind, record.Set, "other")
+				}
+				if byDel {
+					busy.do(record.Op{Kind: record.Del, Key: mergedKey})
+				} else {
+					busy.onRow(kind, record.Del, "job")
+				}
+				sizes = append(sizes, busy.store.State(mergedKey).Size())
+			}
+			busy.merge(other)
+			busy.do(record.Op{Kind: record.End, Key: mergedKey})
+			want := `map[other:1] ""`
+			if byDel && kind == record.TypeHash {
+				want = `map[] "1"`
+			}
+			if got := fmt.Sprintf("%v %q", contents(t, busy.store), busy.losers(0)); got != want || sizes[599] > sizes[100]+32 {
+				t.Errorf("a %v, by DEL %v: it ends as %s, and its head grows from %d bytes to %d", kind, byDel, got, sizes[100], sizes[599])
+			}
+		}
+	}
+}
+
+func TestADropMovesNoVersion(t *testing.T) {
+	x, _ := tell(strings.Split("a put hash f; a DEL; a put hash g; a settles", ";"))
+	before := x.sites["a"].store.State(mergedKey)
+	x.goOn("a tidies")
+	after := x.sites["a"].store.State(mergedKey)
+	if lives := new(after.Head()).Lives(); len(lives) != 1 || after.Version() != before.Version() || after.Event() != before.Event() {
+		t.Errorf("it has %d lives, and has gone from %s to %s", len(lives), before.Version(), after.Version())
+	}
+}
+
+// An app may have seen the key exist while the merge ran.
+func TestACollectionWhoseRowsACutKeepsAwayStillExists(t *testing.T) {
+	x, _ := tell(strings.Split("b put zset f; a glimpses b; a reads; a tidies; a put hash g; a EXPIRE 999", ";"))
+	if state := x.sites["a"].store.State(mergedKey); state.Type() != record.TypeSortedSet || state.Deadline() == 0 {
+		t.Errorf("it is a %v until %d", state.Type(), state.Deadline())
+	}
+}
+
+func TestADelOfALargeCollectionInACutMergeLeavesNoMemberAndLosesNone(t *testing.T) {
+	x, _ := tell(nil)
+	a, b := x.sites["a"], x.sites["b"]
+	for n := range MaxMovedMembers {
+		a.onRow(record.TypeSet, record.Set, fmt.Sprint(n))
+	}
+	b.onRow(record.TypeSet, record.Set, "ahead")
+	b.onRow(record.TypeSet, record.Set, "away")
+	row := record.AppendRowKey(nil, record.TypeSet, mergedKey, "ahead")
+	a.store.Join([]record.Entry{{Key: row, State: b.store.State(row)}, {Key: mergedKey, State: b.store.State(mergedKey)}})
+	x.goOn("a DEL; a reads")
+	if index, head, _ := a.store.Members(mergedKey); index.Len() != 0 || head.Exists {
+		t.Errorf("%d members are left", index.Len())
+	}
+	if x.goOn("a meets b"); a.losers(0) != "1 1" {
+		t.Errorf("the conflicts are %.20q", a.losers(0))
+	}
+}

@@ -20,20 +20,20 @@ func TestAKeyThatIsAlwaysMadeAgainKeepsASmallHead(t *testing.T) {
 			busy, other := newSite(1, &now), newSite(2, &now)
 			var sizes []int
 			for n := range 600 {
-				if busy.onRow(kind, record.Set, "job"); n == 300 {
+				if busy.onRow(kind, record.Set, "a"); n == 300 {
 					other.merge(busy)
-					other.onRow(kind, record.Set, "other")
+					other.onRow(kind, record.Set, "b")
 				}
 				if byDel {
 					busy.do(record.Op{Kind: record.Del, Key: mergedKey})
 				} else {
-					busy.onRow(kind, record.Del, "job")
+					busy.onRow(kind, record.Del, "a")
 				}
 				sizes = append(sizes, busy.store.State(mergedKey).Size())
 			}
 			busy.merge(other)
 			busy.do(record.Op{Kind: record.End, Key: mergedKey})
-			want := `map[other:1] ""`
+			want := `map[b:1] ""`
 			if byDel && kind == record.TypeHash {
 				want = `map[] "1"`
 			}

@@ -44,6 +44,9 @@ type comparison struct {
 	named    map[string]Answer // what each version has stood for
 	// A read has the host log what has expired, so some histories read only after commands.
 	readsAlways bool
+	// loggedAt is the earliest time up to which the ends of an island's values may have been logged, and late what has lost before its end was.
+	loggedAt []int
+	late     set
 }
 
 // Explore runs a random history on a product, with chores, cut merges and a heal. It gives "", or a short history that goes wrong.
@@ -63,7 +66,7 @@ func Explore(seed int, build func(islands int) Product) string {
 }
 
 func compare(p Product, many int, steps []step, eager, readsAlways bool) string {
-	c := comparison{newWorld(many, eager), p, map[int]int64{}, make([]string, many), map[string]Answer{}, readsAlways}
+	c := comparison{newWorld(many, eager), p, map[int]int64{}, make([]string, many), map[string]Answer{}, readsAlways, make([]int, many), 0}
 	for _, s := range steps {
 		if fault := c.take(s); fault != "" {
 			return fault
@@ -111,8 +114,10 @@ func (c *comparison) take(s step) string {
 		c.command(s)
 	case merge:
 		c.product.Merge(s.at, s.from, c.now)
+		c.noteLate(s.at, s.from)
 	case cut:
 		c.product.Cut(s.at, s.from, s.row, c.now)
+		c.noteLate(s.at, s.from)
 	case newHost:
 		c.product.ChangeHost(s.at)
 	case tidy:
@@ -138,6 +143,24 @@ func (c *comparison) take(s step) string {
 		}
 	}
 	return ""
+}
+
+// noteLate follows a merge. No read has a clock, so a value lasts until a host has logged its end, and can lose until then.
+// No host logs the end of a string that has lost. So all that its life has is then a conflict, however late it comes.
+func (c *comparison) noteLate(at, from int) {
+	defer func(now int) { c.now = now }(c.now)
+	c.loggedAt[at] = min(c.loggedAt[at], c.loggedAt[from])
+	for c.now > c.loggedAt[at] {
+		c.now = max(c.now-short, c.loggedAt[at])
+		c.late |= c.oracle(c.knows[at]).lost
+	}
+	c.now = 0
+	for _, i := range each(c.facts(c.oracle(c.knows[at]).lost, func(f *fact) bool { return f.row == 0 })) {
+		lives, _, _ := c.fate(c.knows[at], c.log[i].life)
+		if c.facts(c.everLost|c.late, func(f *fact) bool { return f.lives&lives != 0 }) != 0 {
+			c.late |= 1 << i
+		}
+	}
 }
 
 func (c *comparison) command(s step) {
@@ -173,6 +196,7 @@ func (c *comparison) sum(writes set) (total int64) {
 // read holds the product to the oracle, as check does the design.
 func (c *comparison) read(at int) string {
 	got := c.product.Read(at, c.now)
+	c.loggedAt[at] = c.now
 	c.claim(at, c.now)
 	oracle := c.oracle(c.knows[at])
 	c.unclaim(at)
@@ -193,8 +217,8 @@ func (c *comparison) read(at int) string {
 		return fmt.Sprintf("%c shows %v until %d, and the oracle %v until %d", name, got.Values, got.Deadline, want.Values, want.Deadline)
 	case unlisted != 0 && c.isles[at].whole():
 		return fmt.Sprintf("%c does not list %d", name, unlisted)
-	case got.Conflicts&^c.sum(c.everLost) != 0:
-		return fmt.Sprintf("%c lists %d, which never lost", name, got.Conflicts&^c.sum(c.everLost))
+	case got.Conflicts&^c.sum(c.everLost|c.late) != 0:
+		return fmt.Sprintf("%c lists %d, which never lost", name, got.Conflicts&^c.sum(c.everLost|c.late))
 	case got.Version != "" && got.Version < last:
 		return fmt.Sprintf("%c's version has fallen from %s to %s", name, last, got.Version)
 	case known && got.Version != "" && !slices.Equal(earlier.Values[:], shows.Values[:]):

@@ -17,9 +17,7 @@ import (
 //	sibling = dot, stamp, writer, then by form: set: value; deleted: nothing; any later write: base, tallies
 //	hidden  = optionally a loss: dot with no form, stamp, cause; then a sibling
 //	base    = 0 if never set; else dot, stamp, value if set
-//	tallies = count, then for each: origin number, count, a name if the base has no value, sum in two parts.
-//	          One with a floor, or with a name where the base says otherwise, has 0 and its floor before the count, and always a name
-//	name    = first × 2 + (1 if it is born)
+//	tallies = see tally.go
 //	value   = 0 for Known; else length + 1, bytes
 //
 // A sibling may be followed by optional parts; see optional.go.
@@ -206,19 +204,7 @@ func (c *Coder) appendSibling(b []byte, s *Sibling) []byte {
 		b = c.appendStamp(c.appendDot(b, s.base.dot, s.base.form()), s.base.stamp)
 		b = c.appendValue(b, &s.base)
 	}
-	b = wire.AppendUint(b, uint64(len(s.tallies)))
-	for _, t := range s.tallies {
-		b = wire.AppendUint(b, c.number(t.origin))
-		unusual := t.floor != 0 || (t.first == 0) != s.base.exists
-		if unusual {
-			b = wire.AppendInt(append(b, 0), t.floor)
-		}
-		if b = wire.AppendUint(b, t.count); unusual || !s.base.exists {
-			b = wire.AppendUint(b, t.first<<1|flag(t.born, 1))
-		}
-		b = t.sum.appendRest(c.appendSum(b, t.sum.low))
-	}
-	return b
+	return c.appendTallies(b, s)
 }
 
 // ReadSiblings reads what n calls of AppendSibling wrote.
@@ -256,7 +242,7 @@ func (c *Coder) readSibling(r *wire.Reader, d frontier.Dot, form uint64) {
 	if c.readBase(r, s, d, form); form != formCounter {
 		return
 	}
-	if s.tallies = c.readTallies(r, !s.base.exists); len(s.tallies) == 0 && (s.base.dot == d || s.base.dot.Origin == 0) {
+	if s.tallies = c.readTallies(r, s); len(s.tallies) == 0 && (s.base.dot == d || s.base.dot.Origin == 0) {
 		r.Fail()
 	}
 }
@@ -283,28 +269,6 @@ func (c *Coder) readBase(r *wire.Reader, s *Sibling, d frontier.Dot, form uint64
 			r.Fail()
 		}
 	}
-}
-
-func (c *Coder) readTallies(r *wire.Reader, usuallyNamed bool) []tally {
-	first := len(c.tallies)
-	var last tally
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		t := tally{origin: c.origin(r, r.Uint()), count: r.Uint()}
-		named := usuallyNamed || t.count == 0
-		if t.count == 0 {
-			t.floor, t.count = r.Int(), r.Uint()
-		}
-		if named {
-			name := r.Uint()
-			t.first, t.born = name>>1, name&1 != 0
-		}
-		if t.sum = readWide(c.from(r, sums).Int(), r); t.origin == 0 || compareTallies(t, last) <= 0 || t.count == 0 || t.floor < 0 || t.born && t.first == 0 {
-			r.Fail()
-		}
-		last = t
-		c.tallies = append(c.tallies, t)
-	}
-	return c.tallies[first:]
 }
 
 func (a *base) form() uint64 {

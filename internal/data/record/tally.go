@@ -2,9 +2,11 @@ package record
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
 )
 
 // A tally is a run of one log's increments. Its first write names it. A log goes on only from the newest
@@ -142,3 +144,83 @@ func (s *Sibling) seen() []frontier.Dot {
 
 // hadSeen reports whether s is a row's count from nothing that began after a write.
 func (s *Sibling) hadSeen(d frontier.Dot) bool { return State{context: s.seen()}.hasSeen(d) }
+
+// The encoding is
+//
+//	tallies = 0 if there is none; else for each: tag, count, then as far as it needs them: floor, name, sum, the rest of a wide sum
+//	tag     = (1 for the origin of the sibling's own write, else origin number + 2) × 8 + bits
+//	name    = (first, or for that own origin its distance from the write) × 2 + (1 if it is born)
+//
+// A usual tally has no floor and a narrow sum, and has a name only if the base has no value.
+const (
+	tallyIsUnusual = 1 << iota
+	tallySumIsCount
+	tallyIsNotLast
+	tallyBits = iota
+)
+
+func (c *Coder) appendTallies(b []byte, of *Sibling) []byte {
+	if len(of.tallies) == 0 {
+		return append(b, 0)
+	}
+	for i := range of.tallies {
+		t := &of.tallies[i]
+		source, first := uint64(1), of.Dot.Seq-t.first
+		if t.origin != of.Dot.Origin {
+			source, first = c.number(t.origin)+2, t.first
+		}
+		unusual := t.floor != 0 || (t.first == 0) != of.base.exists || t.sum != wide{low: t.sum.low}
+		tag := source<<tallyBits | flag(unusual, tallyIsUnusual) | flag(t.sum.low == int64(t.count), tallySumIsCount) | flag(i+1 < len(of.tallies), tallyIsNotLast)
+		if b = wire.AppendUint(wire.AppendUint(b, tag), t.count); unusual {
+			b = wire.AppendInt(b, t.floor)
+		}
+		if unusual || !of.base.exists {
+			b = wire.AppendUint(b, first<<1|flag(t.born, 1))
+		}
+		if tag&tallySumIsCount == 0 {
+			b = c.appendSum(b, t.sum.low)
+		}
+		if unusual {
+			b = t.sum.appendRest(b)
+		}
+	}
+	return b
+}
+
+func (c *Coder) readTallies(r *wire.Reader, of *Sibling) []tally {
+	start := len(c.tallies)
+	var last tally
+	for tag := r.Uint(); tag != 0 || len(c.tallies) > start; tag = r.Uint() {
+		t := c.readTally(r, tag, of)
+		if t.origin == 0 || t.count == 0 || t.floor < 0 || t.born && t.first == 0 || compareTallies(t, last) <= 0 {
+			r.Fail()
+		}
+		if last, c.tallies = t, append(c.tallies, t); tag&tallyIsNotLast == 0 || r.Err() != nil {
+			break
+		}
+	}
+	return c.tallies[start:]
+}
+
+func (c *Coder) readTally(r *wire.Reader, tag uint64, of *Sibling) tally {
+	t, unusual := tally{origin: of.Dot.Origin, count: r.Uint()}, tag&tallyIsUnusual != 0
+	if source := tag >> tallyBits; source != 1 {
+		t.origin = c.origin(r, source-2)
+	}
+	if unusual {
+		t.floor = r.Int()
+	}
+	if unusual || !of.base.exists {
+		name := r.Uint()
+		if t.first, t.born = name>>1, name&1 != 0; t.origin == of.Dot.Origin {
+			t.first = (of.Dot.Seq - t.first) & math.MaxInt64
+		}
+	}
+	if t.sum.low = int64(t.count); tag&tallySumIsCount == 0 {
+		t.sum.low = c.from(r, sums).Int()
+	}
+	if unusual {
+		t.sum = readWide(t.sum.low, r)
+	}
+	return t
+}

@@ -55,7 +55,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	case op.Merging == Amends && r.Existed:
 		*own = Sibling{Write: w, base: v.winner.base}
 		own.base.value = op.Value
-		v.goOn(own, op, *v.winner.life.orNone())
+		v.goOn(own, op, w, v.winner.life.orNone())
 	default:
 		*own, replacesAll = v.overwritten(op, w.above(s.highest(&v))), true
 	}
@@ -181,10 +181,7 @@ func (s State) counted(v *view, op *Op, w Write, tallies []tally) (next Sibling)
 	from, isRow := v.winner, IsRow(op.Key)
 	if from.exists() {
 		next = from.incremented(op, w, s.isUpToDate(v, w.Dot.Origin, isRow), tallies)
-		var births [2]frontier.Dot
-		l := *from.life.orNone()
-		l.births = from.births(births[:0])
-		v.goOn(&next, op, l)
+		v.goOn(&next, op, w, from.life.orNone())
 		return next
 	}
 	nothing := Sibling{base: op.Under.baseFor(&from.base, !s.Written() && !isRow)}
@@ -195,7 +192,7 @@ func (s State) counted(v *view, op *Op, w Write, tallies []tally) (next Sibling)
 		nothing.saw = new(slices.Clone(s.context))
 	}
 	next = nothing.incremented(op, w, false, tallies)
-	v.goOn(&next, op, life{pins: from.life.orNone().pins})
+	v.goOn(&next, op, w, &life{pins: from.life.orNone().pins})
 	return next
 }
 
@@ -214,24 +211,23 @@ func (s State) isUpToDate(v *view, log frontier.Origin, isRow bool) bool {
 
 // retimed is the winner with the deadline of op. It still names the value's writer. It is a copy, so a Set that has missed it makes a conflict of it.
 func (v *view) retimed(op *Op, w Write) Sibling {
-	next, l := *v.winner, *v.winner.life.orNone()
-	next.Dot, next.Stamp, l.births = w.Dot, w.Stamp, next.births(nil)
-	l.timers = l.timers.changed(l.births, op, w)
-	v.goOn(&next, op, l)
+	next := *v.winner
+	next.Dot, next.Stamp, next.life = w.Dot, w.Stamp, nil
+	v.goOn(&next, op, w, v.winner.life.orNone())
 	return next
 }
 
-// goOn gives a cell that keeps its base the life l, with the pins of op, and a version above that of v.
-func (v *view) goOn(next *Sibling, op *Op, l life) {
+// goOn gives a cell that keeps its base what follows from a life: with the deadline and the pins of op, and a version above that of v.
+func (v *view) goOn(next *Sibling, op *Op, w Write, from *life) {
 	if v.cells == nil && v.winner.life == nil && len(op.Doubts) == 0 && op.Kind != Expire {
 		return
 	}
-	l.last, l.end, l.step, l.lift = wrote, end{}, 0, 0
-	if op.Kind == Expire {
-		l.last = retimed
+	l := *from
+	if l.last, l.end, l.step = wrote, (end{}), 0; l.births == nil {
+		l.births = next.impliedBirths(nil)
 	}
-	if len(l.births) == 0 {
-		l.births = next.births(nil)
+	if op.Kind == Expire {
+		l.last, l.timers = retimed, l.timers.changed(l.births, op, w)
 	}
 	held := l.pins
 	l.pins = held.after(op, l.timers.longest(l.births, held), l.timers)

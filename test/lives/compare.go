@@ -106,18 +106,25 @@ func (c *comparison) take(s step) string {
 	if s.is == cmd && s.do == expire && s.ttl == forever && c.isles[s.at].look(c.now+1).deadline == forever {
 		return "" // as in Redis, that PERSIST is no write
 	}
+	before, logged := c.oracle(c.knows[s.at]), len(c.log)
+	known, showed := c.knows[s.at].head, before.value[0]|c.oracle(c.knows[s.from]).value[0]
 	if fault := c.do(s); fault != "" {
 		return "the model: " + fault
+	}
+	for _, f := range c.log[logged:] {
+		if s.is == cmd {
+			f.archives = c.facts(known, func(old *fact) bool { return old.typ == str && old.rank < rival(before.tops, str) })
+		}
 	}
 	switch s.is {
 	case cmd:
 		c.command(s)
 	case merge:
 		c.product.Merge(s.at, s.from, c.now)
-		c.noteLate(s.at, s.from)
+		c.noteLate(s.at, s.from, showed)
 	case cut:
 		c.product.Cut(s.at, s.from, s.row, c.now)
-		c.noteLate(s.at, s.from)
+		c.noteLate(s.at, s.from, showed)
 	case newHost:
 		c.product.ChangeHost(s.at)
 	case tidy:
@@ -146,8 +153,8 @@ func (c *comparison) take(s step) string {
 }
 
 // noteLate follows a merge. No read has a clock, so a value lasts until a host has logged its end, and can lose until then.
-// No host logs the end of a string that has lost. So all that its life has is then a conflict, however late it comes.
-func (c *comparison) noteLate(at, from int) {
+// No host logs the end of a string that has lost. So if an island showed a part of it, all that its life has is then a conflict, however late it comes.
+func (c *comparison) noteLate(at, from int, showed set) {
 	defer func(now int) { c.now = now }(c.now)
 	c.loggedAt[at] = min(c.loggedAt[at], c.loggedAt[from])
 	for c.now > c.loggedAt[at] {
@@ -157,7 +164,7 @@ func (c *comparison) noteLate(at, from int) {
 	c.now = 0
 	for _, i := range each(c.facts(c.oracle(c.knows[at]).lost, func(f *fact) bool { return f.row == 0 })) {
 		lives, _, _ := c.fate(c.knows[at], c.log[i].life)
-		if c.facts(c.everLost|c.late, func(f *fact) bool { return f.lives&lives != 0 }) != 0 {
+		if c.facts(c.everLost|c.late|showed, func(f *fact) bool { return f.lives&lives != 0 }) != 0 {
 			c.late |= 1 << i
 		}
 	}
@@ -205,7 +212,11 @@ func (c *comparison) read(at int) string {
 		want.Values[row] = c.sum(value)
 	}
 	shows := Answer{Values: got.Values, Deadline: got.Deadline}
-	unlisted := c.sum(oracle.lost&^union(oracle.value[:]...)) &^ got.Conflicts
+	forgetting := c.knows[at]
+	forgetting.forgetsLosers = true
+	surely := c.oracle(forgetting).lost
+	c.late |= surely
+	unlisted := c.sum(oracle.lost&(surely|c.facts(oracle.lost, func(f *fact) bool { return f.row != 0 }))&^union(oracle.value[:]...)) &^ got.Conflicts
 	if !c.isles[at].whole() { // a node gives no version of half a collection
 		got.Version = ""
 	}

@@ -9,6 +9,8 @@ type known struct {
 	// claimed has lives that count as shown, though their members are still to come. An app may have seen the key exist before
 	// its merge was cut, so a product may keep to that. It says which lives those are; see comparison.claim.
 	claimed set
+	// forgetsLosers has a string that has lost take its timers along when a write archives it. A product may keep them in its cell.
+	forgetsLosers bool
 }
 type fact struct {
 	command
@@ -16,6 +18,7 @@ type fact struct {
 	lives, parts, replaced, outranks, takes, saw          set
 	counted, isLook, clears                               bool
 	knew                                                  known
+	archives                                              set // the string commands that had lost. Only a comparison sets this
 }
 type answer struct {
 	view
@@ -39,6 +42,9 @@ func (w *world) fate(k known, id int) (lives set, deadline int, late bool) {
 	for _, i := range each(k.head) { // a SET or DEL wipes the string commands that it saw, except for what a rival has built on
 		if w.log[i].clears {
 			counts &^= w.facts(w.log[i].knew.head, func(f *fact) bool { return f.typ == str })
+		}
+		if k.forgetsLosers {
+			counts &^= w.log[i].archives
 		}
 	}
 	lives, all := 1<<id, set(0)

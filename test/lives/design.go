@@ -41,6 +41,7 @@ type removal struct { // a DEL of these lives. It took what was held, and ranked
 	held, knew vv // knew is the head's context
 	under      int
 	dot        dot
+	spares     bool // it is the removal of the last member, and beats no edit of a hash
 }
 type tally struct {
 	id   int // its first write
@@ -142,7 +143,7 @@ func (k *island) rivalTop(typ int) (r int) {
 
 // ended reports whether a life of a hash was deleted, or dropped while its writer was written off.
 func (k *island) ended(c *sib, lives set) bool {
-	return c.typ == hash && (slices.ContainsFunc(c.removals, func(r removal) bool { return r.lives&lives != 0 }) ||
+	return c.typ == hash && (slices.ContainsFunc(c.removals, func(r removal) bool { return r.lives&lives != 0 && !r.spares }) ||
 		!bug["no-token"] && !slices.ContainsFunc(k.head.sibs, func(s *sib) bool { return s.kind == token && s.lives == lives }))
 }
 
@@ -277,15 +278,7 @@ func (k *island) run(c command, id, now int, next func() dot) bool {
 		l.wrote = now
 	}
 	if replaces && exists && v.typ != str {
-		live := where(l.births, func(b named) bool { return !k.ended(l, 1<<b.id) })
-		r := removal{0, k.held, k.head.ctx, k.rivalTop(v.typ), d}
-		if bug["del-names-the-head"] {
-			r.held = r.held.join(k.head.ctx)
-		}
-		for _, b := range live {
-			r.lives |= 1 << b.id
-		}
-		l.removals = append(slices.Clip(l.removals), r)
+		k.remove(l, false)
 	}
 	if exists {
 		k.head.write(d, func(s *sib) bool { return s.kind == life && s.lives&l.lives != 0 }, l)
@@ -349,7 +342,22 @@ func (k *island) run(c command, id, now int, next func() dot) bool {
 	}
 	k.archive(v.lost[c.row])
 	row.write(d, func(s *sib) bool { return slices.Contains(v.rivals[c.row], s) }, s) // what has expired stays
+	if v.value[c.row] = 0; c.do == rem && v.value == [rows]set{} {
+		k.remove(l, true)
+	}
 	return true
+}
+
+// remove has the write of l take all that the island holds of it.
+func (k *island) remove(l *sib, spares bool) {
+	r := removal{0, k.held, k.head.ctx, k.rivalTop(l.typ), l.dot, spares}
+	if bug["del-names-the-head"] {
+		r.held = r.held.join(k.head.ctx)
+	}
+	for _, b := range where(l.births, func(b named) bool { return !k.ended(l, 1<<b.id) }) {
+		r.lives |= 1 << b.id
+	}
+	l.removals = append(slices.Clip(l.removals), r)
 }
 
 // take is a whole merge from b if row is -1. Otherwise it brings the head and one row ahead of a merge that is then cut.

@@ -90,7 +90,7 @@ func (w *world) oracle(k known) (a answer) {
 			for _, j := range each(dels) {
 				if d := w.log[j]; d.takes>>f.life&1 == 1 {
 					looked := w.facts(d.knew.whole&k.row[r], func(l *fact) bool { return l.isLook && l.knew.row[r]>>i&1 == 1 })
-					removed, beaten = removed || f.rank > d.under && (d.knew.whole>>i&1 == 1 || looked != 0), beaten || typ == hash
+					removed, beaten = removed || f.rank > d.under && (d.knew.whole>>i&1 == 1 || looked != 0), beaten || typ == hash && d.do != rem
 				}
 			}
 			if _, deadline, late := w.fate(k, f.life); !removed && deadline > w.now && !beaten {
@@ -139,7 +139,7 @@ func (w *world) record(k known, c command) *fact {
 	}
 	alive := a.shown
 	for _, i := range each(k.head) {
-		if a.typ == hash {
+		if a.typ == hash && w.log[i].do != rem {
 			alive &^= w.log[i].takes
 		}
 	}
@@ -147,6 +147,10 @@ func (w *world) record(k known, c command) *fact {
 		if f.replaced = w.facts(k.row[0], func(g *fact) bool { return g.row == 0 }); a.typ != str {
 			f.takes, f.under = alive, rival(a.tops, a.typ)
 		}
+	}
+	left := a.value
+	if left[f.row] = 0; f.do == rem && left == [rows]set{} {
+		f.takes, f.under = alive, rival(a.tops, a.typ)
 	}
 	if f.do == expire {
 		f.deadline = min(w.now+f.ttl, forever)

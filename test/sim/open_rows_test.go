@@ -55,19 +55,3 @@ func TestOpenACrashedKeeperThatIsItsSidesOnlyOneRefusesOldKeys(t *testing.T) {
 		b.Do("{do: heal}")
 	})
 }
-
-func TestOpenADelInACutMergeMakesAConflictOfAnUnseenMember(t *testing.T) {
-	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
-		b.Run(5 * time.Second)
-		b.inMidMerge(func() { b.runs("b-1", "SADD crew far") })
-		b.runs("a-1", "SADD crew bo")
-		b.cutMergeShort()
-		b.runs("a-1", "DEL crew")
-		b.Do("{do: heal}")
-		b.awaitMerge()
-		got := b.contents(b.Machine("a-1"), "crew")
-		if b.expectFailure(got == "missing | far", "the set is %q", got); got != "far" && got != "missing | far" {
-			b.t.Errorf("the set is %q", got)
-		}
-	})
-}

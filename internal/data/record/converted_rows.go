@@ -57,7 +57,7 @@ func (h *Head) placeOfOld(a *Sibling) (found *headLife, birth rank) {
 		return nil, rank{}
 	}
 	worth := func(b rank) uint64 {
-		removes := func(r removal) bool { return r.form != vouches && r.lives.Has(b.dot) && r.held.Has(a.oldDot()) }
+		removes := func(r removal) bool { return r.lives.Has(b.dot) && r.held.Has(a.oldDot()) }
 		return flag(found.adopts.Has(b.dot), 4) | flag(slices.ContainsFunc(h.removals, removes), 2) | flag(!h.beats(found, b), 1)
 	}
 	birth = found.births[0]

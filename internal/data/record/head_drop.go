@@ -80,7 +80,7 @@ func (n *headWrite) drop(lives []Dropped) bool {
 const keptLives = 8
 
 // forget keeps the head of a key that is emptied or deleted all the time from growing until the next drop. It comes before a birth.
-// Any other island that has written the last life brings its own copy. So only the removal must stay, and this island's changes of deadline are lost.
+// Any other island that has written the last life brings its own copy. So only the removal must stay, which stands for the token too, and this island's changes of deadline are lost.
 func (n *headWrite) forget() {
 	if len(n.lives) < keptLives {
 		return
@@ -91,11 +91,8 @@ func (n *headWrite) forget() {
 		return
 	}
 	i := slices.IndexFunc(n.removals, func(r removal) bool { return r.lives.Has(birth.dot) })
-	switch {
-	case i >= 0 && (!n.isTaken(&l) || n.removals[i].under.compare(birth) >= 0), i < 0 && n.rivalTop(l.kind).compare(birth) >= 0:
-		return // some of its cells may be conflicts
-	case i < 0 && l.kind == TypeHash:
-		i, n.removals = len(n.removals), append(n.removals, removal{dot: l.notice, kind: l.kind, lives: l.nameSet(), form: vouches, by: signer{stamp: n.w.Stamp}})
+	if i < 0 || !n.isTaken(&l) || n.removals[i].under.compare(birth) >= 0 { // some of its cells may be conflicts
+		return
 	}
 	n.lives, n.tokens = n.lives[:len(n.lives)-1], slices.DeleteFunc(n.tokens, l.has)
 	if i > 0 && n.absorbs(&n.removals[i], &n.removals[i-1]) {

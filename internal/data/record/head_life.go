@@ -32,7 +32,7 @@ type headLife struct {
 	mayShow bool
 }
 
-// A removal is a DEL, or a SET, of the lives that it showed. It takes the cells that its host held, and in a hash it beats the others.
+// A removal is a write that has left nothing of the lives that it showed, such as a DEL or a SET. It takes the cells that its host held, and in a hash it beats the others.
 type removal struct {
 	dot    frontier.Dot
 	by     signer
@@ -51,7 +51,7 @@ type removalForm uint8
 const (
 	takes       removalForm = iota
 	beatsLacked             // its host had too many of those rows to tell them from the rest, so all are conflicts
-	vouches                 // it takes nothing, and only stands for the tokens of hashes that were emptied; see forget
+	empties                 // it is the removal of the last member, and beats nothing. It hides cells whose tombs a merge has yet to bring
 	removalForms
 )
 
@@ -220,7 +220,7 @@ func (h *Head) untaken(l *headLife, records frontier.Frontier) frontier.Frontier
 	}
 	for i := range h.removals {
 		r := &h.removals[i]
-		if r.form != vouches && !slices.ContainsFunc(l.births, func(b rank) bool { return !r.lives.Has(b.dot) }) {
+		if !slices.ContainsFunc(l.births, func(b rank) bool { return !r.lives.Has(b.dot) }) {
 			if records = records.Minus(r.held); r.form == beatsLacked {
 				records = records.Minus(r.lacked)
 			}
@@ -257,7 +257,7 @@ func (h *Head) isDeleted(l *headLife, birth frontier.Dot, pinned int64) bool {
 		if !r.lives.Has(birth) {
 			continue
 		}
-		if known = true; r.form != vouches && (max(r.by.stamp, r.again) >= pinned || !h.pins.cover(r.by)) {
+		if known = true; r.form != empties && (max(r.by.stamp, r.again) >= pinned || !h.pins.cover(r.by)) {
 			return true
 		}
 	}

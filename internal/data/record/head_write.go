@@ -148,6 +148,7 @@ type Edit struct {
 	Chore bool
 	// Left says that a member shows afterwards, and Sure that no other life has one.
 	Left, Sure bool
+	Lacked     frontier.Frontier // if none is left: the records whose rows the host is without
 }
 
 // LeastStamp is the earliest that a command may have which writes rows of a type from the record at first on.
@@ -213,7 +214,11 @@ func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []S
 		n.tops[e.Type] = n.tops[e.Type].max(l.latest)
 		n.raise(l.latest, op)
 	}
-	l.timer = l.longest(n.pins)
+	if l.timer = l.longest(n.pins); !e.Left {
+		r := n.removal(l, op, e.Lacked)
+		r.form = empties
+		n.removals = append(n.removals, r)
+	}
 	n.by(&by)
 	return n.state()
 }
@@ -285,18 +290,13 @@ func (h *Head) Removed(s State, op *Op, unheld Unheld, w Write) (next State, hid
 	n := h.write(s, w)
 	n.w = n.w.above(n.top)
 	l := n.fuseShown(w.Dot.Seq, false)
-	r := removal{dot: w.Dot, by: op.signer(n.w), kind: l.kind, held: h.past.Add(upTo(w.Dot)).Minus(unheld.Records),
-		lacked: h.past.Intersect(unheld.Records), under: h.rivalTop(l.kind), forSet: !op.Deletes()}
-	for _, b := range l.births {
-		if l.kind != TypeHash || !h.isDeleted(l, b.dot, l.pinned) {
-			r.lives = r.lives.Add(only(b.dot))
-		}
-	}
+	r := n.removal(l, op, unheld.Records)
+	r.forSet = !op.Deletes()
 	if unheld.Mixed {
 		r.form = beatsLacked
 	}
 	for i := range n.removals { // an edit that a pin keeps from an earlier one belongs to the hash that has followed
-		if earlier := &n.removals[i]; earlier.kind == TypeHash && earlier.form != vouches {
+		if earlier := &n.removals[i]; earlier.kind == TypeHash && earlier.form != empties {
 			earlier.again = n.w.Stamp
 		}
 	}
@@ -311,6 +311,17 @@ func (h *Head) Removed(s State, op *Op, unheld Unheld, w Write) (next State, hid
 	}
 	n.by(op)
 	return n.state()
+}
+
+// removal takes all of a life but some records.
+func (n *headWrite) removal(l *headLife, op *Op, lacked frontier.Frontier) removal {
+	r := removal{dot: n.w.Dot, by: op.signer(n.w), kind: l.kind, held: n.past.Add(upTo(n.w.Dot)).Minus(lacked), lacked: n.past.Intersect(lacked), under: n.rivalTop(l.kind)}
+	for _, b := range l.births {
+		if l.kind != TypeHash || !n.isDeleted(l, b.dot, l.pinned) {
+			r.lives = r.lives.Add(only(b.dot))
+		}
+	}
+	return r
 }
 
 // Ended is the record at dot that says which deadlines have come. It judges no row, so a renewal may yet bring any back.

@@ -74,7 +74,7 @@ func (h *Head) terms(l *headLife, birth rank) (d Digest) {
 		d = d.With(1)
 	}
 	for i := range h.removals {
-		if r := &h.removals[i]; r.form != vouches && r.lives.Has(birth.dot) {
+		if r := &h.removals[i]; r.lives.Has(birth.dot) {
 			d = d.With(uint64(r.dot.Origin)).With(r.dot.Seq).With(flag(h.pins.cover(r.by), 1)).With(uint64(r.again))
 		}
 	}

@@ -45,7 +45,7 @@ func rankOf(l *headLife, birth rank, a *Sibling) rank {
 }
 
 func (r *removal) takes(a *Sibling, birth, own rank) bool {
-	return r.form != vouches && r.lives.Has(birth.dot) && r.held.Has(a.Dot) && own.compare(r.under) >= 0
+	return r.lives.Has(birth.dot) && r.held.Has(a.Dot) && own.compare(r.under) >= 0
 }
 
 // A write that is ahead of the head is a rival: the head that follows it will have it.
@@ -125,7 +125,7 @@ func (h *Head) recounted(rivals State) State {
 	for i := range rivals.siblings {
 		a := &rivals.siblings[i]
 		for j := range h.removals {
-			if r := &h.removals[j]; r.form != vouches && !r.forSet && r.lives.Has(a.in.birth) && h.pins.cover(r.by) && a.floorFor(0) > r.by.stamp && a.restsWithin(r.held) {
+			if r := &h.removals[j]; r.form != empties && !r.forSet && r.lives.Has(a.in.birth) && h.pins.cover(r.by) && a.floorFor(0) > r.by.stamp && a.restsWithin(r.held) {
 				*a = a.countedSince(r.by.stamp)
 			}
 		}

@@ -39,7 +39,11 @@ func (s *sequencer) noteReadsOfPart(st *step, state record.State) {
 // withMembers first logs which lives have a member, if a merge has left the head wrong about that.
 func (s *sequencer) withMembers(st *step, state record.State) record.State {
 	key, head := st.op.Key, state.Head()
-	if s.livingHead = head; head.Candidates() == 0 || head.Sure && !st.op.IsChore() && s.unheld(key, &head) == nil {
+	if s.livingHead = head; head.Candidates() == 0 {
+		return state
+	}
+	// A word that is sure holds, even against rows that a merge has yet to remove. A chore checks it once all have come.
+	if head.Sure && s.unheld(key, &head) == nil && (!st.op.IsChore() || !s.holdsAll(key, &head)) {
 		return state
 	}
 	if !Blind(st.op) && !s.isChore() && mindsVacancy(&st.op, &head) {

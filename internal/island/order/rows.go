@@ -106,7 +106,10 @@ func (s *sequencer) closeRows() {
 		s.tooLarge()
 	}
 	e.Event, e.Now = o.event, s.clock.Now
-	e.Left, e.Sure = s.memberLeft(o)
+	if e.Left, e.Sure = s.memberLeft(o); !e.Left {
+		coming, _ := s.lacked(op.Key, &o.head)
+		e.Lacked = coming.Union(s.unheld(op.Key, &o.head))
+	}
 	s.claim(&o.step)
 	op.Absent, op.RestsOn = s.absent(op, o.state), s.restsOn(op)
 	*op = op.Timed(s.clock)

@@ -8,7 +8,6 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
-	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 )
 
@@ -67,11 +66,7 @@ func TestACollectionThatIsEmptiedInACutMergeIsGoneUntilItsOtherMembersCome(t *te
 		if b.runs("a-2", "EXISTS hash").Existed {
 			b.t.Error("the emptied hash exists for a transaction")
 		}
-		for _, o := range b.runAll("a-2", "SADD hash a", "INCR hash") {
-			if o.Fate != order.Refused {
-				b.t.Error("another type has hidden the fields that are away")
-			}
-		}
+		b.command("a-2", "hash", "SADD a")
 		b.Run(6 * time.Second)
 		b.Do("{do: heal}")
 		emptied, far := b.Machine("a-1").Node.Copy(), b.Machine("b-1")
@@ -87,7 +82,7 @@ func TestACollectionThatIsEmptiedInACutMergeIsGoneUntilItsOtherMembersCome(t *te
 		}
 		b.awaitMerge()
 		for _, m := range b.machines {
-			for _, c := range append(cases, struct{ key, atB, inCut, later, want string }{key: "hash", want: "far=2"}) {
+			for _, c := range append(cases, struct{ key, atB, inCut, later, want string }{key: "hash", want: "a | far=2"}) {
 				if got := b.contents(m, c.key); got != c.want {
 					b.t.Errorf("%s has %q for %q, not %q", m.ID, got, c.key, c.want)
 				}
@@ -101,13 +96,13 @@ func TestACollectionThatIsEmptiedInACutMergeIsGoneUntilItsOtherMembersCome(t *te
 
 func TestAMemberThatACutMergeKeptAwayIsNotErasedUnseen(t *testing.T) {
 	cases := [][3]string{
-		{"deleted", "DEL", "missing | far"},
+		{"deleted", "DEL", "far"},
 		{"replaced", "SET text", "text | far"},
-		{"made anew", "DEL; SADD near", "near | far"},
-		{"emptied, and deleted", "SREM old; SADD near; DEL", "missing | far"},
+		{"made anew", "DEL; SADD near", "far near"},
+		{"emptied, and deleted", "SREM old; SADD near; DEL", "far"},
 		{"emptied, and replaced", "SREM old; SADD near; SET text; SET more", "more | far"},
-		{"expired", "EXPIRE 1", "missing | far"},
-		{"emptied, and expired", "SREM old; SADD near; EXPIRE 1", "missing | far"},
+		{"expired", "EXPIRE 1", "missing"},
+		{"emptied, and expired", "SREM old; SADD near; EXPIRE 1", "far"},
 	}
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
 		each := func(node string, commands func(c [3]string) string) {
@@ -157,9 +152,25 @@ func TestAnEntryThatACutMergeKeptAwayIsNotErasedUnseen(t *testing.T) {
 		b.awaitMerge()
 		for i, end := range ends {
 			got := b.contents(b.Machine("a-1"), fmt.Sprint("log", i))
-			if shown, _, _ := strings.Cut(got, "|"); !strings.Contains(got, "far") || strings.Contains(shown, "old") || strings.Contains(shown, "near") {
+			// The far entry expires with its stream, as it would have in the merge.
+			if shown, _, _ := strings.Cut(got, "|"); strings.Contains(got, "far") == strings.HasPrefix(end, "PEXPIRE") || strings.Contains(shown, "old") || strings.Contains(shown, "near") {
 				b.t.Errorf("after %s the key has %q", end, got)
 			}
+		}
+	})
+}
+
+func TestADelInACutMergeSparesAMemberOfASetThatItsSideHadNotSeen(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.inMidMerge(func() { b.runs("b-1", "SADD crew far") })
+		b.runs("a-1", "SADD crew bo")
+		b.cutMergeShort()
+		b.runs("a-1", "DEL crew")
+		b.Do("{do: heal}")
+		b.awaitMerge()
+		if got := b.contents(b.Machine("a-1"), "crew"); got != "far" {
+			b.t.Errorf("the set is %q", got)
 		}
 	})
 }

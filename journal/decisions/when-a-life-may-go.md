@@ -35,7 +35,7 @@ My first sketch had the host raise `told` to what it held at a report. That is w
 
 `TestNoLifeGoesThatANodeCanBringBack` runs the real notes, contacts and rule on four keepers and two caches, with links, crashes, wiped disks, files, and any keeper as host. It found no fault in 3,000 histories of 300 steps, and catches both planted ones: no reports, and files that are no meeting. It has no failed disk, rollback or write-off.
 
-`TestACountOutlastsItsExpiryIfAVisitorHasTakenItToAnAbsentSite` has a keeper lose power just as it has passed a count on. If the link does not wait for the disk, the total is 3,001 in place of 3,021.
+`TestACountOutlastsItsExpiryIfAVisitorHasTakenItToAnAbsentSite` has a keeper lose power just as it has passed a count on. If the link does not wait for the disk, the total is 3,001 in place of 3,021. It also has that keeper return empty, and be written off.
 
 ## Cost
 
@@ -48,7 +48,9 @@ My first sketch had the host raise `told` to what it held at a report. That is w
 | One dead, and one that restarts every 6 s | 565 | 978 |
 | One dead, and two that are cut off in turn | 485 | 978 |
 
-The last two are the wait for the note of what was heard, and for the pause in rounds after each merge.
+The old code had 53 and 142 with all here. In the other three runs its second halves had 69 to 309 and 158 to 610, and two of them were still growing.
+
+The last two rows are probably the wait for the note of what was heard, and for the pause in rounds after each merge.
 
 While anything expires, a roll call goes round every 0.25 s plus 5 ms for each node. In a split it lists the absent nodes by name. A collection that expires takes one more record, for its drop. A heal's first link with each node waits for one write of the meta file. None of this was timed on 400 nodes.
 

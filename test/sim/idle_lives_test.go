@@ -67,6 +67,16 @@ func TestALimitersKeyStaysSmall(t *testing.T) {
 // Site b is away throughout, and gets a count only from a keeper that visits it. That keeper loses power as soon as it has passed the count on.
 func TestACountOutlastsItsExpiryIfAVisitorHasTakenItToAnAbsentSite(t *testing.T) {
 	t.Parallel()
+	for name, then := range map[string]func(b bench, visitor *Machine){
+		"it returns":        func(b bench, visitor *Machine) { b.Start(visitor, scenario.DiskKept) },
+		"it returns empty":  func(b bench, visitor *Machine) { b.Start(visitor, scenario.DiskEmpty) },
+		"it is written off": func(b bench, visitor *Machine) { b.mustForget("a-0", true, visitor.ID) },
+	} {
+		t.Run(name, func(t *testing.T) { countWithAVisitor(t, then) })
+	}
+}
+
+func countWithAVisitor(t *testing.T, then func(b bench, visitor *Machine)) {
 	unjudged(t, twoTrios, idle(), func(b bench) {
 		visitor, far := b.Machine("a-1"), b.Machine("b-0")
 		b.cutOffB()
@@ -87,7 +97,7 @@ func TestACountOutlastsItsExpiryIfAVisitorHasTakenItToAnAbsentSite(t *testing.T)
 		visitor.filesLag = 0
 		b.cutOffB()
 		b.add("a-0", "k", 20)
-		b.Start(visitor, scenario.DiskKept)
+		then(b, visitor)
 		b.Run(5 * time.Second)
 		b.save("b-0", expireIn("k", time.Hour))
 		b.Run(25 * time.Second)

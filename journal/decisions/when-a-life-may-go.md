@@ -57,6 +57,6 @@ While anything expires, a roll call goes round every 0.25 s plus 5 ms for each n
 ## Left
 
 - Each carried file, write-off and new folder holds one or two more lives of each busy key, until the absent node is back or written off. For a file that cannot be helped, since it may reach that node.
-- A node vouches wrongly if it meets a claimed node, and then, before it has reported that, is rolled back by a snapshot, or crashes with a failed disk. If no other node saw that meeting, and the absent node renews the life, the counts that had expired here are lost. Waiting for a failed disk would keep the node out of its island.
+- A node vouches wrongly if it meets a claimed node, and then, before it has reported that, is rolled back by a snapshot, or crashes with a failed disk. If no other keeper had the absent node in its view, and the absent node renews the life, the counts that had expired here are lost. Waiting for a failed disk would keep the node out of its island.
 - A cache is heard without holding the notice. It can still carry an older state to another island, whose host then finds that overdue, unless its clock is behind.
 - If a record that a note of what was heard rests on is lost for good, such notes are of no more use. Lives then wait for their nodes to answer one host.

@@ -221,3 +221,22 @@ func TestAWrittenOffSitesFieldsStayListedWhoeverTakesItsFile(t *testing.T) {
 		}
 	})
 }
+
+func TestAWrittenOffSitesEditIsAConflictOfAHashThatWasMadeAgain(t *testing.T) {
+	eachWayBack(t, func(b bench, comeBack func()) {
+		b.command("b-1", "ward", "HSET beds 1")
+		b.cutOffA()
+		b.command("a-1", "ward", "HSET cots 20")
+		b.mustForget("b-1", true, "a-0", "a-1")
+		b.del("b-1", "ward")
+		b.awaitDropped("ward", siteB...)
+		b.command("b-1", "ward", "HSET tents 3")
+		comeBack()
+		b.Run(10 * time.Second)
+		for _, m := range b.machines {
+			if got := b.contents(m, "ward"); got != "tents=3 | cots=20" {
+				b.t.Errorf("%s has %q", m.ID, got)
+			}
+		}
+	})
+}

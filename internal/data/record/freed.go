@@ -24,9 +24,7 @@ type Floor struct {
 	Times [rungs]int64
 	// Size counts the records of the whole floor, of which Records may be only a part.
 	Size uint64
-	// Strict is set by a host at feature level 2. Only such a floor has strict blank bases, and Late.
-	Strict bool
-	Late   Late
+	Late Late
 	// Lag is for a holder that has the times but not all the records, and so may yet get keys from before those times.
 	// A key of which it has not heard keeps a version that is earlier by so much. No logged floor has a lag.
 	Lag int64
@@ -61,7 +59,7 @@ func (f *Floor) Join(g *Floor) *Floor {
 	if f.Era < g.Era {
 		f, g = g, f
 	}
-	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times, max(f.Size, g.Size), f.Strict || g.Strict, f.Late.join(g.Late), f.Lag}
+	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times, max(f.Size, g.Size), f.Late.join(g.Late), f.Lag}
 	if f.Era == g.Era {
 		for i := range rungs {
 			joined.Times[i] = max(f.Times[i], g.Times[i])
@@ -81,18 +79,13 @@ func (f *Floor) FreesBefore() int64 { return f.Times[freesBefore] }
 // whole reports whether f has all its records. Its holder then has all that known nodes wrote so long ago.
 func (f *Floor) whole() bool { return f.Records.Len() >= f.Size }
 
-// isStrict is added to Era in the encoding of a strict floor, where Late follows Size.
-const isStrict = 1 << 32
+// hasLate is added to Era in the encoding, where Late then follows Size. Floors from before disk format 7 lack it.
+const hasLate = 1 << 32
 
 // Append appends the encoding of f.
 func (f *Floor) Append(b []byte) []byte {
-	era := f.Era
-	if f.Strict {
-		era += isStrict
-	}
-	if b = wire.AppendUint(wire.AppendUint(f.Records.Append(b), era), f.Size); f.Strict {
-		b = wire.AppendInt(f.Late.Records.Append(b), f.Late.Until)
-	}
+	b = wire.AppendUint(wire.AppendUint(f.Records.Append(b), f.Era+hasLate), f.Size)
+	b = wire.AppendInt(f.Late.Records.Append(b), f.Late.Until)
 	var last int64
 	for _, t := range f.Times {
 		b, last = wire.AppendInt(b, last-t), t
@@ -103,8 +96,8 @@ func (f *Floor) Append(b []byte) []byte {
 // ReadFloor is the reverse of Append.
 func ReadFloor(r *wire.Reader) *Floor {
 	f := &Floor{Records: frontier.Read(r), Era: r.Uint(), Size: r.Uint()}
-	if f.Strict = f.Era >= isStrict; f.Strict {
-		f.Era, f.Late = f.Era-isStrict, Late{frontier.Read(r), r.Int()}
+	if f.Era >= hasLate {
+		f.Era, f.Late = f.Era-hasLate, Late{frontier.Read(r), r.Int()}
 	}
 	var last int64
 	for i := range f.Times {

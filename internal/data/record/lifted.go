@@ -54,7 +54,7 @@ func unlifted(version string) string { return version[strings.Index(version, lif
 
 // Lift is what f must gain before s follows held, which has no sibling. It is nil if the version rises anyway.
 func (f *Floor) Lift(s, held State) *Floor {
-	if !f.Strict || !s.Written() {
+	if !s.Written() {
 		return nil
 	}
 	winner, missing := s.winner(), f.missingAt(held)
@@ -62,5 +62,5 @@ func (f *Floor) Lift(s, held State) *Floor {
 		return nil
 	}
 	log := frontier.Of(frontier.Range{Origin: winner.Dot.Origin, First: 1, Last: endOfLog})
-	return &Floor{Strict: true, Late: Late{log.Minus(f.Records), max(f.Times[countsFrom], missing+1)}}
+	return &Floor{Late: Late{log.Minus(f.Records), max(f.Times[countsFrom], missing+1)}}
 }

@@ -26,9 +26,6 @@ func (b *Barrier) reviewCarried() {
 	}
 }
 
-// Carried is the records of those files.
-func (b *Barrier) Carried() frontier.Frontier { return b.carried.Union(b.carrying) }
-
 // expectCarried takes such records for those of a merge that a split has cut short: exempt, and waived until
 // a member has them. A node that has just started takes no such word, since its last run may have shown them.
 // Nor does one that has just woken, whose own side may have saved them meanwhile.

@@ -115,7 +115,6 @@ func (x *tale) run(words []string) {
 		x.replaced |= s.listed
 	case "rises":
 		floor := s.store.Floor().Next(s.held, x.now)
-		floor.Strict = true
 		s.do(floor.Op())
 		s.store.Holds(s.held)
 	case "settles": // all meet, for as long as it takes to raise the floor past all so far

@@ -95,11 +95,8 @@ func (r *Reclaimer) stepRound(now time.Duration) {
 	case floor.Latest() > time+setBack.Milliseconds():
 		r.round, r.until = round{}, min(r.until, time)
 		r.raise(now, &record.Floor{Era: floor.Era + 1})
-	case !floor.Strict && floor != record.NoFloor:
-		r.raise(now, &record.Floor{Strict: true})
 	case r.from != nil && r.Cleared(r.goal):
 		next := r.from.Next(r.cleared, time-leastAge.Milliseconds())
-		next.Strict = true
 		r.cleared, r.from, r.owed = r.goal, nil, max(r.owed-1, 0)
 		r.pass.roundTook(now, now-r.beganAt)
 		r.raise(now, next)

@@ -118,6 +118,16 @@ func (n *Node) census() (here, away []string) {
 	return c.here, c.away
 }
 
+// noteVisitors makes each keeper a witness of a meeting. The node that had the link may lose its disk before it reports.
+func (n *Node) noteVisitors() {
+	for _, id := range n.contacts.Unmet() {
+		if n.view.Member(id) != nil && n.whole() {
+			n.contacts.Meet(id)
+			n.contacts.Part(id)
+		}
+	}
+}
+
 // vouches is that of reclaim.Contacts.
 func (n *Node) vouches(claimed []string) bool {
 	n.awaited()

@@ -166,6 +166,7 @@ func (n *Node) takeView(now time.Duration) {
 	if v := n.mesh.View(); v != n.view {
 		n.noteReturns(now, v)
 		n.view = v
+		n.noteVisitors()
 		n.elector.SetView(now, v)
 		n.barrier.SetView(now, v, n.elector.Rivals())
 		n.keeping.policy.SetView(now, v)

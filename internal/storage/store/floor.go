@@ -52,7 +52,7 @@ func (f *floors) enforce(held frontier.Frontier) {
 	if f.behind.Load() && next.Era == old.Era {
 		next.Lag = next.MissingSince() - old.MissingSince()
 	}
-	if next.Times != old.Times || next.Lag != old.Lag || next.Era != old.Era || next.Strict != old.Strict || !old.Late.Covers(next.Late) || !slices.Equal(next.Records, old.Records) {
+	if next.Times != old.Times || next.Lag != old.Lag || next.Era != old.Era || !old.Late.Covers(next.Late) || !slices.Equal(next.Records, old.Records) {
 		f.inForce.Store(&next)
 	}
 }
@@ -74,7 +74,7 @@ func (f *floors) lift(key []byte, s, held record.State) {
 	if by := f.get().Lift(s, held); by != nil && !record.IsRow(key) {
 		f.noted = f.noted.Join(by)
 		f.inForce.Store(f.get().Join(by))
-		f.unlogged.Store(&record.Floor{Strict: true, Late: f.noted.Late})
+		f.unlogged.Store(&record.Floor{Late: f.noted.Late})
 	}
 }
 

@@ -91,7 +91,6 @@ func TestAWriteThatComesAgainAfterItsKeyWasFreedLiftsNoVersion(t *testing.T) {
 		floor := &record.Floor{}
 		for round := range int64(9) {
 			next := floor.Next(n.held, 3000+round)
-			next.Strict = true
 			n.raise(next)
 			floor = floor.Join(next)
 		}

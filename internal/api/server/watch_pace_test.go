@@ -93,3 +93,33 @@ func TestOpenAReplacedValueWaitsInTheSocketOfASlowApp(t *testing.T) {
 	}
 	t.Log("expected failure: it got a value that was replaced over 2 s before")
 }
+
+func TestAWatchEndsOnlyIfItsAppCannotCatchUp(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		looks   []int // unread kilobytes, 100 ms apart
+		waiting int64
+		ends    bool
+	}{
+		{"a slow reader", []int{50, 40, 30, 20, 10, 0}, 250, true},
+		{"one that needs under 2 s", []int{50, 40, 30, 20, 10, 0}, 150, false},
+		{"one that polls", []int{50, 50, 50, 50, 50, 0}, 5000, false},
+		{"one that has paused once", []int{50, 49, 49, 49, 49, 0}, 5000, false},
+		{"one that is catching up", append(countdown(50), 0), 40, false},
+	} {
+		var in intake
+		for i, unread := range c.looks {
+			in.look(unread<<10, time.Hour+time.Duration(i)*100*time.Millisecond)
+		}
+		if ends := in.outpacedBy(c.waiting << 10); ends != c.ends {
+			t.Errorf("%s: the watch ends: %v", c.name, ends)
+		}
+	}
+}
+
+func countdown(from int) (numbers []int) {
+	for n := from; n > 0; n-- {
+		numbers = append(numbers, n)
+	}
+	return numbers
+}

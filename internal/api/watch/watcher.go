@@ -175,6 +175,14 @@ func (w *Watcher) HasUnread() bool {
 	return len(w.queue) > 0
 }
 
+// UnreadBytes is about what the updates that Next has to give will take in an app's socket.
+func (w *Watcher) UnreadBytes() int64 {
+	const framing = 32
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.unread + int64(len(w.queue))*(framing-updateOverhead)
+}
+
 // skips reports whether e is a delete that has nothing to take back from a watcher that awaits Synced:
 // it has been given nothing, or the delete is within old, and so from before all that it was given.
 // The state decides, since it is what would be sent, and may be later than e's event.

@@ -1,6 +1,6 @@
 # A closed client's write: keep the guards, and drop nothing in silence
 
-**Problem.** A node guesses whether a closed client's write was overtaken by its app's next. The two runs look the same, so each rule that saves one harms the other. Where it guessed wrongly, the write was gone, with no error and no history. Of 600 counting scripts beside a setter of a key that they only read, 579 never ran.
+**Problem.** A node guesses whether a closed client's write was overtaken by its app's next. [The two runs look the same](runs-that-look-the-same-clients.md), so each rule that saves one harms the other. Where it guessed wrongly, the write was gone, with no error and no history. Of 600 counting scripts beside a setter of a key that they only read, 579 never ran.
 
 ## Options
 
@@ -32,7 +32,7 @@ Option 1 is legal, since an unanswered write may take effect at any later time, 
 ## What failed, and wrong guesses
 
 - I first meant to keep no value whose rival was surely sent later, since any store would have replaced it. But the rival can still be refused after the node has decided. So every value is kept.
-- A half-closed client's script cannot be asked whether it still reads, since the first byte of its reply is unknown. A byte of urgent data would ask without that, but a firewall that clears the flag would put it in the reply. So a script after a silence, behind a `SET` of an open connection, still gets `TRYAGAIN`, as a proxy's held script must.
+- A half-closed client's script cannot be asked whether it still reads, since the first byte of its reply is unknown. A byte of urgent data would ask without that, but [it has hung proxies](../bugs/cancelled-write-ran-late.md). So a script after a silence, behind a `SET` of an open connection, still gets `TRYAGAIN`, as a proxy's held script must.
 
 ## Cost
 

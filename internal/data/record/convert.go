@@ -169,7 +169,7 @@ func (s *oldSibling) earlierLives(of frontier.Dot) earlierLives {
 		e.spent = []spentEra{{era: s.era - 1}}
 	}
 	for _, t := range s.dormant {
-		e.dormant = append(e.dormant, oldTally{s.named(t, 0), t.era})
+		e.dormant = append(e.dormant, oldTally{s.named(t, 0), t.era, t.write})
 	}
 	return earlierLives(e.append(nil))
 }
@@ -189,7 +189,7 @@ func birthBefore(of frontier.Dot, which uint64) frontier.Dot {
 func (s *oldSibling) convertedHead() Sibling {
 	e, kind := readExtent(s.base.value), s.base.kind
 	top := rank{max(s.base.stamp, s.pin.rank) + min(s.era, 1), s.base.dot}
-	h := Head{facts: facts{top: top, topBy: signer{stamp: s.base.stamp, node: s.Writer}, before: oldRemovals{e.deleted, e.deletedAt}}, Sure: !e.vacated}
+	h := Head{facts: facts{top: top, topBy: signer{stamp: s.base.stamp, node: s.Writer}, before: oldFacts{deleted: e.deleted, at: e.deletedAt}}, Sure: !e.vacated}
 	if h.tops[kind] = s.base.rank(); kind == TypeHash && e.deletedAt != 0 {
 		h.tops[TypeString] = rank{stamp: e.deletedAt}
 	}
@@ -212,7 +212,7 @@ func (s *oldSibling) convertedHead() Sibling {
 	case s.deed == retimed:
 		h.event = WasPersisted
 	}
-	said := word{h.view(), h.Sure, step{count: e.live.Union(e.deleted).Union(e.expired).Len()}}
+	said := word{h.view(), h.Sure, step{count: e.live.Union(e.deleted).Union(e.expired).Len() + 1}}
 	said.timed = s.deed == wroteTimed
 	value := encodeHead(&said, &h.facts, s.Stamp)
 	return Sibling{Write: s.Write, base: base{dot: s.base.dot, stamp: s.base.stamp, kind: kind, exists: true, value: value}, ties: s.ties}
@@ -240,7 +240,10 @@ func (s *oldSibling) convertedLife(e *extent) headLife {
 		l.wrote = min(l.wrote, deadline-1)
 	}
 	if s.deed == oldEnd {
-		l.passed, l.leapt = deadline, len(e.lapsed.Intersect(e.live)) > 0
+		l.passed = deadline
+	}
+	if s.deed == oldEnd && len(e.lapsed.Intersect(e.live)) > 0 { // so its members are conflicts
+		l.wrote = deadline
 	}
 	if !l.shows && !e.vacated {
 		l.notice = s.Dot

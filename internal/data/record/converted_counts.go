@@ -32,24 +32,30 @@ func (e earlierLives) join(other earlierLives) earlierLives {
 }
 
 func (e *earlierEras) append(b []byte) []byte {
-	b = wire.AppendInt(wire.AppendUint(wire.AppendFixed(b, uint64(e.base.Origin)), e.base.Seq), e.era)
+	appendDot := func(b []byte, d frontier.Dot) []byte {
+		return wire.AppendUint(wire.AppendUint(b, uint64(d.Origin)), d.Seq)
+	}
+	b = wire.AppendInt(appendDot(b, e.base), e.era)
 	b = wire.AppendList(b, e.spent, func(s spentEra, b []byte) []byte {
 		return wire.AppendUint(wire.AppendInt(wire.AppendFixed(b, uint64(s.origin)), e.era-s.era), s.changes)
 	})
 	return wire.AppendList(b, e.dormant, func(t oldTally, b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendFixed(b, uint64(t.origin)), t.first), t.count)
-		return wire.AppendInt(t.sum.appendRest(wire.AppendInt(b, t.sum.low)), e.era-t.era)
+		return appendDot(wire.AppendInt(t.sum.appendRest(wire.AppendInt(b, t.sum.low)), e.era-t.era), t.write)
 	})
 }
 
 func (e earlierLives) all(yield func(*earlierEras) bool) {
+	readDot := func(r *wire.Reader) frontier.Dot {
+		return frontier.Dot{Origin: frontier.Origin(r.Uint()), Seq: r.Uint()}
+	}
 	for r := wire.NewReader([]byte(e)); r.Len() > 0; {
-		one := earlierEras{base: frontier.Dot{Origin: frontier.Origin(r.Fixed()), Seq: r.Uint()}, era: r.Int()}
+		one := earlierEras{base: readDot(r), era: r.Int()}
 		one.spent = wire.ReadList(r, func(r *wire.Reader) spentEra {
 			return spentEra{frontier.Origin(r.Fixed()), one.era - r.Int(), r.Uint()}
 		})
 		one.dormant = wire.ReadList(r, func(r *wire.Reader) oldTally {
-			return oldTally{tally{origin: frontier.Origin(r.Fixed()), first: r.Uint(), count: r.Uint(), sum: readWide(r.Int(), r)}, one.era - r.Int()}
+			return oldTally{tally{origin: frontier.Origin(r.Fixed()), first: r.Uint(), count: r.Uint(), sum: readWide(r.Int(), r)}, one.era - r.Int(), readDot(r)}
 		})
 		if r.Err() != nil || !yield(&one) {
 			return
@@ -98,20 +104,61 @@ func (v *view) voidSpent() {
 	}
 }
 
-// wakeDormant gives the winner, which has some births, their increments that converted counts have kept.
-func (v *view) wakeDormant(births []frontier.Dot) {
+// wakeDormant gives the winner of a string the increments that converted counts have kept, if it has a part of their value.
+func (v *view) wakeDormant() {
 	for i := range v.lives {
 		if v.lives[i].earlier == "" {
 			continue
 		}
 		for e := range v.lives[i].earlier.all {
 			for _, t := range e.dormant {
-				if t.origin != valueOrigin && slices.Contains(births, birthOfEra(e.base, t.era)) {
-					v.winner.tallies = mergeTallies(v.winner.tallies, []tally{t.tally})
+				_, has := slices.BinarySearchFunc(v.winner.tallies, t.tally, compareTallies)
+				if t.write.Seq == 0 && v.winner.base.dot == e.base && (has || t.era == 0 && v.winner.base.exists) {
+					e.wake(v.winner, t.era)
 				}
 			}
 		}
 	}
+}
+
+// wake adds the dormant tallies of an era to s.
+func (e *earlierEras) wake(s *Sibling, era int64) {
+	for _, t := range e.dormant {
+		if t.era == era && t.origin == valueOrigin {
+			s.base.value, s.base.exists = t.sum.appendText(nil), true
+		} else if t.era == era {
+			s.tallies = mergeTallies(s.tallies, []tally{t.tally})
+		}
+	}
+}
+
+// woken gives each of the rivals of a row the first count that it has replaced, if a renewal has brought that back. Any later one has expired by itself.
+func (h *Head) woken(rivals State) State {
+	if len(h.before.renewed) == 0 {
+		return rivals
+	}
+	rivals.siblings = slices.Clone(rivals.siblings)
+	for i := range rivals.siblings {
+		a := &rivals.siblings[i]
+		for e := range a.life.orNone().earlier.all {
+			if first := slices.IndexFunc(e.dormant, func(t oldTally) bool { return h.renews(t.write) }); first >= 0 {
+				era, l := e.dormant[first].era, *a.life
+				l.births = slices.Compact(sortedTogether(a.births(nil), []frontier.Dot{birthOfEra(e.base, era)}, CompareDots))
+				e.wake(a, era)
+				a.setLife(l)
+			}
+		}
+	}
+	return rivals
+}
+
+func (h *Head) renews(write frontier.Dot) bool {
+	return h.before.renewed.Has(write) && h.fateOfOldWrite(&Sibling{Write: Write{Dot: write, Stamp: h.before.at}}) == rival
+}
+
+// hasWoken reports whether s counts with the era of a shelved write.
+func (s *Sibling) hasWoken(shelved *Sibling) bool {
+	return s.base.dot == shelved.base.dot && s.life.orNone().earlier != "" && slices.Contains(s.births(nil), birthOfEra(s.base.dot, shelved.base.branch))
 }
 
 // hasOldTwin reports whether a converted tally of s, which has the origin and floor of t, is the one that t was counted in.

@@ -10,23 +10,39 @@ import (
 // A cell from a disk format before 8 names no life. Its head named the records whose rows counted, so a life adopts it by its dot.
 // One that no life adopts, and that was not deleted, is a conflict.
 
-// oldRemovals are what the deletes of such heads have left.
-type oldRemovals struct {
+// oldFacts are what such heads say besides their lives.
+type oldFacts struct {
 	deleted frontier.Frontier // the records whose rows are gone, and the births of the hashes whose edits are beaten
-	at      int64             // one that could not name a set's members beats those from before this
+	renewed frontier.Frontier // had expired in one island, while another gave their collection a new deadline
+	at      int64             // a delete that followed an uncertain write beats a set's members, or a whole stream, from before this
 }
 
-func (o oldRemovals) join(other oldRemovals) oldRemovals {
-	return oldRemovals{o.deleted.Union(other.deleted), max(o.at, other.at)}
+func (o oldFacts) join(other oldFacts) oldFacts {
+	return oldFacts{o.deleted.Union(other.deleted), o.renewed.Union(other.renewed), max(o.at, other.at)}
 }
 
-func (o oldRemovals) isZero() bool { return len(o.deleted) == 0 && o.at == 0 }
+func (o oldFacts) isZero() bool { return len(o.deleted)+len(o.renewed) == 0 && o.at == 0 }
 
-func (d Digest) withOldRemovals(o oldRemovals) Digest {
+// beatsAll reports whether all the writes of a set or a stream came before such a delete.
+func (o oldFacts) beatsAll(l *headLife) bool {
+	return len(l.adopts) > 0 && l.kind != TypeHash && l.wrote < o.at
+}
+
+// mayBeat is true if some did.
+func (o oldFacts) mayBeat(l *headLife) bool {
+	return len(l.adopts) > 0 && l.kind != TypeHash && slices.ContainsFunc(l.births, func(b rank) bool { return b.stamp < o.at })
+}
+
+func (d Digest) withOldFacts(o oldFacts) Digest {
 	if o.isZero() {
 		return d
 	}
-	return d.With(o.deleted.Len()).With(uint64(o.at))
+	return d.With(o.deleted.Len()).With(o.renewed.Len()).With(uint64(o.at))
+}
+
+// wasDeleted reports whether such a delete beats the edits of a hash. One that has gone on from the delete's own base, or outranks it by a pin, is the highest.
+func (h *Head) wasDeleted(l *headLife, birth frontier.Dot) bool {
+	return h.before.deleted.Has(birth) && birth != h.top.dot && l.pinned < h.top.stamp
 }
 
 // isOld is for a cell that its head has seen.
@@ -87,54 +103,93 @@ func (h *Head) fateOfOldWrite(a *Sibling) fate {
 		return beaten
 	}
 	// The members of every type ranked against another type by their collection's birth.
-	placed := Sibling{Write: Write{Dot: a.oldDot()}, in: membership{birth.dot, l.pinned}}
-	if birth.max(rank{stamp: l.pinned}).compare(h.rivalTop(l.kind)) > 0 && (a.Stamp >= h.before.at || !l.kind.isSet()) {
+	placed := Sibling{Write: Write{Dot: a.oldDot(), Stamp: -1}, in: membership{birth.dot, l.pinned}}
+	if birth.max(rank{stamp: l.pinned}).compare(h.rivalTop(l.kind)) > 0 && !h.before.beatsAll(l) && (a.Stamp >= h.before.at || !l.kind.isSet()) {
 		placed.Stamp = math.MaxInt64
 	}
 	return h.fateIn(l, birth, &placed)
 }
 
 // Unshelved gives the ops that make conflicts of the writes on a shelf, if their collection has come back or has lost.
-func (h *Head) Unshelved(row State) (ops []Op) {
-	for _, a := range row.siblings {
+func (h *Head) Unshelved(shelf State, stateOf func(row []byte) State) (ops []Op) {
+	for _, a := range shelf.siblings {
 		if a.role() != isString || !a.isShelved() {
 			continue
 		}
-		if f := h.fateOfOldWrite(&a); f == rival || f == beaten || f == overrun {
-			a = a.Clone()
-			key, shelf := []byte(*a.node), a.rank()
-			a.Dot, a.node = a.oldDot(), nil
-			ops = append(ops, RescueOp(key, a.losing(shelf, adopted)))
+		row, f := []byte(*a.node), h.fateOfOldWrite(&a)
+		if f == beaten || f == overrun || f == rival && !h.Shown(h.Type, stateOf(row)).winner().hasWoken(&a) {
+			lost := a.Clone().losing(a.rank(), adopted)
+			lost.Dot, lost.node = a.oldDot(), nil
+			ops = append(ops, RescueOp(row, lost))
 		}
 	}
 	return ops
 }
 
-// joinAdopted follows a join. Lives that have adopted the same members are one, and one
-// that has gone on while it expired elsewhere gets back what was written to it there.
+// joinAdopted follows a join. Lives that have adopted the same members are one.
 func (f *facts) joinAdopted() {
 	for _, l := range slices.Clone(f.lives) {
 		if len(l.adopts) == 0 || l.isPlaceholder() {
 			continue
 		}
 		own := f.adoptedSinceBirth(&l)
-		shares := func(other *headLife) bool {
-			return other.kind == l.kind && !other.isPlaceholder() && len(f.adoptedSinceBirth(other).Intersect(own)) > 0
-		}
-		var births []frontier.Dot
-		for i := range f.lives {
-			if other := &f.lives[i]; shares(other) {
-				births = append(births, other.births[0].dot)
-			} else if l.shows && other.isPlaceholder() && len(other.adopts.Intersect(own)) > 0 {
-				back := other.adopts.Minus(f.expiredBefore(&l))
-				kept := f.lifeOf(l.births[0].dot)
-				kept.adopts, kept.records = kept.adopts.Union(back), kept.records.Union(back)
+		for _, ended := range f.lives {
+			if l.shows && ended.isPlaceholder() && len(ended.adopts.Intersect(own)) > 0 {
+				own = own.Union(f.revive(&l, &ended))
 			}
 		}
-		if len(births) > 1 {
-			f.add(*f.lifeOf(l.births[0].dot), func(other *headLife) bool { return slices.Contains(births, other.births[0].dot) })
+		var same []frontier.Dot
+		for i := range f.lives {
+			if other := &f.lives[i]; other.kind == l.kind && !other.isPlaceholder() && len(f.adoptedSinceBirth(other).Intersect(own)) > 0 {
+				same = append(same, other.births[0].dot)
+			}
+		}
+		if len(same) > 1 {
+			f.add(*f.lifeOf(l.births[0].dot), func(other *headLife) bool { return slices.Contains(same, other.births[0].dot) })
 		}
 	}
+}
+
+// revive gives a life that has gone on in one island all that has expired since in another, and returns those records.
+func (f *facts) revive(l, ended *headLife) frontier.Frontier {
+	follows := func(birth frontier.Dot) bool { return birthBefore(birth, expiredBefore) == ended.births[0].dot }
+	back := ended.adopts.Minus(f.expiredBefore(l))
+	for i := range f.lives {
+		if next := &f.lives[i]; next.passed != 0 && next.kind == l.kind && slices.ContainsFunc(next.names(), follows) {
+			back = back.Union(next.adopts)
+		}
+	}
+	kept := f.lifeOf(l.births[0].dot)
+	kept.adopts, kept.records = kept.adopts.Union(back), kept.records.Union(back)
+	if slices.ContainsFunc(l.timers, func(t timer) bool { return t.by.stamp != 0 && !follows(t.birth) }) {
+		f.before.renewed = f.before.renewed.Union(back)
+	}
+	return back
+}
+
+// fuseAdopted follows the settling of several heads. Old collections that were begun apart were one from their merge on, with the longest deadline.
+func (h *Head) fuseAdopted() {
+	showsOld := func(l *headLife) bool { return l.shows && len(l.adopts) > 0 }
+	if i := slices.IndexFunc(h.lives, func(l headLife) bool { return showsOld(&l) }); i >= 0 {
+		h.add(h.lives[i], showsOld).shows = true
+		h.settle()
+	}
+}
+
+// lostAmongOld gives the losers among the old cells of a row that were deleted, or have expired together.
+func (h *Head) lostAmongOld(t Type, row State) (lost []Sibling) {
+	if deleted := h.before.deleted; len(deleted) > 0 {
+		lost = lostUnder(t, row, deleted, func(a *Sibling) bool { return deleted.Has(a.Dot) })
+	}
+	for i := range h.lives {
+		if l := &h.lives[i]; len(l.adopts) > 0 && !l.runs() {
+			lost = append(lost, lostUnder(t, row, l.adopts, func(a *Sibling) bool {
+				own, _ := h.placeOf(a)
+				return a.isOld() && own == l && h.fateOf(a) == dormant
+			})...)
+		}
+	}
+	return lost
 }
 
 // expiredBefore is the records of the collections that had ended, or been emptied, when l began.
@@ -171,4 +226,11 @@ func (l *headLife) adoptsAnew(earlier *Head, was *headLife) bool {
 		news = news.Minus(was.adopts)
 	}
 	return len(news) > 0 && len(news.Intersect(earlier.past)) > 0
+}
+
+// hasMovedCells reports whether a life of an earlier head had adopted cells under a birth, and only some of them may have stopped showing under that.
+func (h *Head) hasMovedCells(was *headLife, birth frontier.Dot) bool {
+	return was != nil && len(was.adopts) > 0 && slices.ContainsFunc(h.lives, func(l headLife) bool {
+		return l.mayShow && len(l.adopts.Intersect(was.adopts)) > 0 && !(l.has(birth) && l.adopts.Covers(was.adopts))
+	})
 }

@@ -22,7 +22,7 @@ type facts struct {
 	pins     pins
 	lives    []headLife // no two share a birth
 	removals []removal
-	before   oldRemovals
+	before   oldFacts
 }
 
 // A Head judges the rows under a key. It shares no memory with the key's state, and is never changed in place.
@@ -77,7 +77,9 @@ func (s State) Head() Head {
 		}
 	}
 	h.Sure = h.Sure && writers <= 1
-	h.settle()
+	if h.settle(); writers > 1 {
+		h.fuseAdopted()
+	}
 	return h
 }
 

@@ -232,7 +232,7 @@ func (h *Head) untaken(l *headLife, records frontier.Frontier) frontier.Frontier
 // mayStand is false if all the cells of a life are beaten.
 func (h *Head) mayStand(l *headLife) bool {
 	if l.kind != TypeHash {
-		return l.latest.compare(h.rivalTop(l.kind)) > 0
+		return l.latest.compare(h.rivalTop(l.kind)) > 0 && !h.before.beatsAll(l)
 	}
 	return slices.ContainsFunc(l.births, func(b rank) bool { return h.stands(l, b, l.pinned) })
 }
@@ -248,7 +248,7 @@ func (h *Head) stands(l *headLife, birth rank, pinned int64) bool {
 
 // isDeleted reports whether a DEL beats the edits of a hash that have a pin. So does a drop, which only a writer that was written off can miss.
 func (h *Head) isDeleted(l *headLife, birth frontier.Dot, pinned int64) bool {
-	if l.pinned < h.top.stamp && h.before.deleted.Has(birth) {
+	if h.wasDeleted(l, birth) {
 		return true
 	}
 	known := len(l.adopts) > 0 || slices.Contains(h.tokens, birth)

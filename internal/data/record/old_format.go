@@ -27,7 +27,8 @@ type oldSibling struct {
 // An oldTally is all that one origin had counted in one era.
 type oldTally struct {
 	tally
-	era int64
+	era   int64
+	write frontier.Dot // of a dormant one in a row: the record that had expired
 }
 
 // An oldDeed is a deed, or else oldEnd.
@@ -148,7 +149,7 @@ func (c *Coder) readOldSibling(r *wire.Reader, d frontier.Dot, form uint64, mask
 // readOldTallies gives the era -1 to those that were counted in their sibling's own.
 func (c *Coder) readOldTallies(r *wire.Reader, stamp int64) (all []oldTally) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		t := oldTally{tally{origin: c.origin(r, r.Uint()), count: r.Uint()}, -1}
+		t := oldTally{tally: tally{origin: c.origin(r, r.Uint()), count: r.Uint()}, era: -1}
 		if t.count == 0 {
 			if t.floor = stamp - r.Int(); t.floor == 0 {
 				t.era = stamp - r.Int() - 1
@@ -266,16 +267,14 @@ func (c *Coder) readOldSpent(r *wire.Reader, s *oldSibling) {
 	}
 	r.Uint() // the parting under which they were kept
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		t := oldTally{tally{origin: c.origin(r, r.Uint())}, s.era - r.Int() - 1}
+		t := oldTally{tally: tally{origin: c.origin(r, r.Uint())}, era: s.era - r.Int() - 1}
 		if t.count, t.sum = r.Uint(), readWide(r.Int(), r); t.origin == 0 || t.count == 0 {
 			r.Fail()
 		}
-		if r.Uint() == 0 {
-			s.dormant = append(s.dormant, t)
-		} else { // it is a row's, whose shelf has it too
-			r.Uint()
-			r.Int()
+		if t.write.Seq = r.Uint(); t.write.Seq != 0 {
+			t.write.Origin, _ = c.origin(r, r.Uint()), r.Int()
 		}
+		s.dormant = append(s.dormant, t)
 	}
 }
 

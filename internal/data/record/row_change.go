@@ -30,6 +30,8 @@ func (h *Head) Since(earlier *Head, births []frontier.Dot) Change {
 		l, was := h.lifeOf(birth), earlier.lifeOf(birth)
 		switch {
 		case l == nil && !h.past.Has(birth): // its rows are ahead of the head
+		case h.hasMovedCells(was, birth):
+			changed = true
 		case l == nil || !l.mayShow:
 			gone++
 		default:
@@ -65,7 +67,7 @@ func (h *Head) terms(l *headLife, birth rank) (d Digest) {
 		return 0
 	}
 	if len(l.adopts) > 0 {
-		d = d.withOldRemovals(h.before)
+		d = d.withOldFacts(h.before)
 	}
 	if top := h.rivalTop(l.kind); birth.compare(top) <= 0 {
 		d = d.With(uint64(top.stamp)).With(top.dot.Seq)
@@ -83,7 +85,7 @@ func (h *Head) terms(l *headLife, birth rank) (d Digest) {
 
 // allTerms stands for all that any cell's fate depends on.
 func (h *Head) allTerms() (d Digest) {
-	d = d.withOldRemovals(h.before)
+	d = d.withOldFacts(h.before)
 	for i := range h.lives {
 		l := &h.lives[i]
 		for _, b := range l.births {

@@ -95,7 +95,7 @@ func (h *Head) having(row State, f fate) State {
 // Shown is a row with only its rivals, and so is read as a string is. Nor does it have
 // a loser that says the same as its winner, unless the row is a field. For a stream's, see stream_rows.go.
 func (h *Head) Shown(t Type, row State) State {
-	return needed(t, h.recounted(h.having(row, rival)))
+	return needed(t, h.recounted(h.woken(h.having(row, rival))))
 }
 
 func needed(t Type, rivals State) State {
@@ -186,8 +186,8 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 		r := &h.removals[i]
 		lost = append(lost, lostUnder(t, row, r.held, func(a *Sibling) bool { return h.firstTakes(r, a) })...)
 	}
-	if deleted := h.before.deleted; len(row.siblings) > 1 && len(deleted) > 0 {
-		lost = append(lost, lostUnder(t, row, deleted, func(a *Sibling) bool { return deleted.Has(a.Dot) })...)
+	if len(row.siblings) > 1 {
+		lost = append(lost, h.lostAmongOld(t, row)...)
 	}
 	isLost := func(a *Sibling) bool { return h.fateOf(a) == beaten || h.fateOf(a) == overrun }
 	for i := range row.siblings {
@@ -247,7 +247,7 @@ func (h *Head) MayHaveLosers() bool {
 
 func (h *Head) mayHaveLost(l *headLife) bool {
 	untaken := !h.isTaken(l)
-	return untaken && l.lapsed() || slices.ContainsFunc(l.births, func(b rank) bool {
+	return untaken && (l.lapsed() || h.before.mayBeat(l)) || slices.ContainsFunc(l.births, func(b rank) bool {
 		return untaken && (b.compare(h.rivalTop(l.kind)) <= 0 || l.kind == TypeHash && h.isDeleted(l, b.dot, 0)) ||
 			slices.ContainsFunc(h.removals, func(r removal) bool { return r.lives.Has(b.dot) && (r.form == beatsLacked || b.compare(r.under) < 0) })
 	})

@@ -11,7 +11,7 @@ import (
 
 // Hides reports whether Shown may differ from the row.
 func (h *Head) Hides(t Type, row State) bool {
-	return len(h.pins) > 0 || len(h.Shown(t, row).siblings) < len(row.siblings)
+	return len(h.pins)+len(h.before.renewed) > 0 || len(h.Shown(t, row).siblings) < len(row.siblings)
 }
 
 // WrittenAt reports whether the record at dot has made s.

@@ -257,7 +257,7 @@ func (v *view) fold(top base) {
 		v.showNothing(top)
 	} else {
 		fused.last = last.Sibling.life.orNone().last
-		v.wakeDormant(fused.births)
+		v.wakeDormant()
 	}
 	if v.winner.base.aged = false; v.winner.base.exists {
 		v.winner.saw = nil

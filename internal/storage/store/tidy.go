@@ -185,7 +185,7 @@ func (t *tidyTurn) lookAtRow(m *members, kind record.Type, name []byte) bool {
 	for _, birth := range v.Waits {
 		m.wait(&m.head, birth, kind, name)
 	}
-	for _, op := range m.head.Unshelved(state) {
+	for _, op := range m.head.Unshelved(state, t.store.states.state) {
 		t.add(op)
 	}
 	needed := v.Done || v.Hides && len(m.head.Lost(kind, state)) > 0

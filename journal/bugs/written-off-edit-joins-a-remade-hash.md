@@ -1,4 +1,4 @@
-# A written-off site's edit joins a later hash of that name (open)
+# A written-off site's edit joins a later hash of that name
 
 **Found by** a model-run tester. Release 0.4.0 has it too.
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading. A head is judged by the freed deletes only if its key has no sibling (`floors.outlived`), so the two heads unite. The row has no freed time of its own that beats the edit.
 
-**Fix.** None has been tried. It takes a write-off of a site that was only cut off.
+**Fix.** A hash's life has a token, which goes when the life is [dropped](../decisions/when-a-life-may-go.md). The returning head brings the life back, but not its token, so its edits are conflicts.
 
-**Test.** The open case `ops/written-off-edit-joins-a-remade-hash`.
+**Tests.** `TestAWrittenOffSitesEditIsAConflictOfAHashThatWasMadeAgain`, and the case `merges/written-off-edit-joins-a-remade-hash`. Both failed before.

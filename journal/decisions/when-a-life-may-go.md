@@ -29,7 +29,8 @@ My first sketch had the host raise `told` to what it held at a report. That is w
 
 1. *Reports can wait until a life does.* They came with the first roll call, after the first expiry, and voided the claim for all that had begun since the node left. With keys that last an hour, that is an hour's worth. The host now calls until all have vouched for a new claim.
 2. *A life may go once its writers are heard or written off.* A split cut a merge short, the far site was written off, and a `SET` beat its set. The life went. When the site came back after all, its members had no life, and vanished with no conflict. A life now stays while the store lacks any of its records.
-3. *Look at every idle life in each round,* as the old chore did at hidden rows. On paper a million expired keys behind a dead node cost that for ever. Keys and rows are now filed by what they wait for.
+3. *A claim costs nothing in an idle island.* It was that island's only record. A cache that then changed sides knew that its new island lacked a record, and refused its collections (`TestNoCommandPicksItsMembersBeforeItsNodeHasGivenItsOwn`). A host now claims only once its epoch has a write, so the lives of its first quarter second are held.
+4. *Look at every idle life in each round,* as the old chore did at hidden rows. On paper a million expired keys behind a dead node cost that for ever. Keys and rows are now filed by what they wait for.
 
 ## Checks
 
@@ -39,20 +40,22 @@ My first sketch had the host raise `told` to what it held at a report. That is w
 
 ## Cost
 
-`TestALimitersKeyStaysSmall` runs 240 windows of 0.5 s on five simulated nodes. These are the most bytes on a keeper, on the worse of two seeds. The second half of each run had the same as the first.
+`TestALimitersKeyStaysSmall` runs 240 windows of 0.5 s on five simulated nodes. These are the most bytes on a keeper, on the worse of two seeds, in its second half and in that of a run of 1,920 windows.
 
 | Nodes | A string | A hash with its field |
 |---|---|---|
-| All here | 93 | 162 |
-| One dead | 245 | 530 |
-| One dead, and one that restarts every 6 s | 565 | 978 |
-| One dead, and two that are cut off in turn | 485 | 978 |
+| All here | 85, 89 | 166, 206 |
+| One dead | 221, 229 | 578, 634 |
+| One dead, and one that restarts every 6 s | 533, 533 | 1,106, 1,186 |
+| One dead, and two that are cut off in turn | 421, 469 | 1,058, 1,234 |
 
 The old code had 53 and 142 with all here. In the other three runs its second halves had 69 to 309 and 158 to 610, and two of them were still growing.
 
 The last two rows are probably the wait for the note of what was heard, and for the pause in rounds after each merge.
 
 While anything expires, a roll call goes round every 0.25 s plus 5 ms for each node. In a split it lists the absent nodes by name. A collection that expires takes one more record, for its drop. A heal's first link with each node waits for one write of the meta file. None of this was timed on 400 nodes.
+
+Lives as a whole doubled the cost of an `HSET` in `BenchmarkMembers`, from about 15 to 30 µs on a crowded machine, and from 19 allocations to 42. Most of that is in decoding and copying heads.
 
 ## Left
 

@@ -67,13 +67,14 @@ func (r *Reclaimer) reviewHolders() {
 }
 
 // noteAbsences logs that some nodes get no more of this host's log, and now and then what the others have been heard with.
+// An epoch with no write logs nothing: a cache that left it would refuse to read until it had those records again.
 func (r *Reclaimer) noteAbsences(now time.Duration, away []string, roundGap time.Duration) {
-	if r.noting || len(away) == 0 || !r.mayHaveLives() {
+	if r.noting || len(away) == 0 || !r.mayHaveLives() || !r.Held().Has(r.Start()) {
 		return
 	}
 	var ops []record.Op
 	known := r.Store().Absences()
-	unclaimed := slices.DeleteFunc(slices.Clone(away), func(id string) bool { return known.Claims(id, r.Log()) })
+	unclaimed := slices.DeleteFunc(slices.Clone(away), func(id string) bool { return known.Claims(id, r.Start().Origin) })
 	if len(unclaimed) > 0 {
 		ops = append(ops, record.AwayOp(unclaimed))
 	}

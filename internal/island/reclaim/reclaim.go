@@ -31,8 +31,8 @@ type Node interface {
 	Store() *store.Store
 	Held() frontier.Frontier
 	MeshTime(now time.Duration) int64
-	// Log is the one that the host writes.
-	Log() frontier.Origin
+	// Start is the first record of the host's epoch.
+	Start() frontier.Dot
 	// Census lists the nodes in the island, and the others that may bring writes.
 	Census() (here, away []string)
 	// Vouched and Vouches are those of retry.Roll and of the host's own Contacts.

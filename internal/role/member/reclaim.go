@@ -69,7 +69,7 @@ func (r reclaiming) Cleared(records frontier.Frontier) bool {
 	return r.n.roll.Cleared(records) && len(r.n.mesh.MayReturn()) == 0
 }
 
-func (r reclaiming) Log() frontier.Origin                  { return r.host.Opening.Start.Origin }
+func (r reclaiming) Start() frontier.Dot                   { return r.host.Opening.Start }
 func (r reclaiming) Vouched() map[string]frontier.Frontier { return r.n.roll.Vouched() }
 func (r reclaiming) Vouches(claimed []string) bool         { return r.n.vouches(claimed) }
 

@@ -23,8 +23,8 @@ type Product interface {
 	ChangeHost(at int)
 	RunChores(at, now int)
 	Read(at, now int) Answer
-	// Claims adds up the amounts that began the lives which an island takes to have members. It changes nothing.
-	Claims(at int) int64
+	// Claims adds up the amounts that began the lives which an island takes to have members.
+	Claims(at, now int) int64
 }
 
 // An Answer is what apps get of the key. Each write's amount is one bit, so a value names its writes.
@@ -82,7 +82,7 @@ func compare(p Product, many int, steps []step, eager, readsAlways bool) string 
 
 // claim lets those of the product's claims stand that may be true: the life runs, and an add to it is known and has not come.
 func (c *comparison) claim(at, now int) {
-	k, claims := &c.knows[at], c.product.Claims(at)
+	k, claims := &c.knows[at], c.product.Claims(at, now)
 	k.claimed = 0
 	for id, amount := range c.amounts {
 		if claims&amount == 0 {
@@ -104,6 +104,7 @@ func (c *comparison) take(s step) string {
 		c.claim(s.at, c.now+1)
 	}
 	if s.is == cmd && s.do == expire && s.ttl == forever && c.isles[s.at].look(c.now+1).deadline == forever {
+		c.now++
 		return "" // as in Redis, that PERSIST is no write
 	}
 	before, logged := c.oracle(c.knows[s.at]), len(c.log)

@@ -30,7 +30,7 @@ func (v vv) join(w vv) vv {
 }
 
 // The kinds of sibling. The first four are in heads, the others in rows.
-const life, token, end, notice, cell, tomb, witness = 0, 1, 2, 3, 4, 5, 6
+const life, token, end, notice, cell, tomb = 0, 1, 2, 3, 4, 5
 
 type named struct { // a life or a timer: the command that made it, and its time of birth or its deadline
 	id, time int
@@ -175,9 +175,9 @@ func (k *island) look(now int) (v detail) {
 			} else if s.kind == cell {
 				c := v.lives[i]
 				runs, beaten := c.deadline() > now, s.rank < k.rivalTop(c.typ) || k.ended(c, s.lives)
-				if by := where(c.removals, func(d removal) bool { return d.lives&s.lives != 0 && s.rank > d.under && d.saw(s, row) }); by != nil {
+				if by := where(c.removals, func(d removal) bool { return d.lives&s.lives != 0 && s.rank > d.under && d.held.has(s.dot) }); by != nil {
 					for _, d := range by {
-						if !slices.ContainsFunc(by, func(first removal) bool { return d.knew.has(first.dot) }) {
+						if !slices.ContainsFunc(by, func(first removal) bool { return first != d && d.knew.has(first.dot) }) {
 							removed[d] = append(removed[d], s)
 						}
 					}
@@ -192,7 +192,7 @@ func (k *island) look(now int) (v detail) {
 			}
 		}
 		for by := range removed { // what had lost before a DEL stays a conflict
-			_, lost := settle(append(removed[by], where(row.sibs, func(s *sib) bool { return s.kind == tomb && by.saw(s, row) })...))
+			_, lost := settle(append(removed[by], where(row.sibs, func(s *sib) bool { return s.kind == tomb && by.held.has(s.dot) })...))
 			v.lost[r] = append(v.lost[r], lost...)
 		}
 		group, lost := settle(v.rivals[r])
@@ -209,9 +209,6 @@ func (k *island) look(now int) (v detail) {
 		}
 	}
 	return v
-}
-func (r removal) saw(s *sib, row reg) bool {
-	return r.held.has(s.dot) || slices.ContainsFunc(row.sibs, func(w *sib) bool { return w.kind == witness && r.held.has(w.dot) && w.saw.has(s.dot) })
 }
 
 // settle gives the cells on the greatest base, with the counts from nothing that had seen it, and the totals of the rest.
@@ -278,7 +275,12 @@ func (k *island) run(c command, id, now int, next func() dot) bool {
 		l.wrote = now
 	}
 	if replaces && exists && v.typ != str {
-		k.remove(l, false)
+		k.remove(l, v, false)
+		for r := 1; r < rows && !bug["del-spares-rows-ahead"]; r++ { // no removal can name a cell that has come ahead of its record
+			if v.value[r] != 0 && slices.ContainsFunc(v.rivals[r], func(s *sib) bool { return s.kind == cell && !k.held.has(s.dot) }) {
+				k.rows[r].write(d, func(s *sib) bool { return s.kind == cell && slices.Contains(v.rivals[r], s) })
+			}
+		}
 	}
 	if exists {
 		k.head.write(d, func(s *sib) bool { return s.kind == life && s.lives&l.lives != 0 }, l)
@@ -343,13 +345,14 @@ func (k *island) run(c command, id, now int, next func() dot) bool {
 	k.archive(v.lost[c.row])
 	row.write(d, func(s *sib) bool { return slices.Contains(v.rivals[c.row], s) }, s) // what has expired stays
 	if v.value[c.row] = 0; c.do == rem && v.value == [rows]set{} {
-		k.remove(l, true)
+		k.remove(l, v, true)
 	}
 	return true
 }
 
 // remove has the write of l take all that the island holds of it.
-func (k *island) remove(l *sib, spares bool) {
+func (k *island) remove(l *sib, v detail, spares bool) {
+	k.archive(slices.Concat(v.lost[:]...)) // as a store keeps its orphans
 	r := removal{0, k.held, k.head.ctx, k.rivalTop(l.typ), l.dot, spares}
 	if bug["del-names-the-head"] {
 		r.held = r.held.join(k.head.ctx)
@@ -379,11 +382,6 @@ func (k *island) take(b *island, me, from, row, now int, next func() dot) {
 			k.rows[r] = join(k.rows[r], b.rows[r])
 		}
 	}
-	if row > 0 && !bug["no-witness"] {
-		d := next()
-		k.rows[row].write(d, none, &sib{dot: d, kind: witness, saw: k.rows[row].ctx})
-		k.head.write(d, none) // so that the version moves
-	}
 	if row < 0 {
 		k.archive(b.history)
 		k.held, k.heard[from] = k.held.join(b.held), k.heard[from].join(b.held)
@@ -400,11 +398,8 @@ func (k *island) chores(now int, next func() dot, waitsFor func(q int) bool) {
 	v := k.look(now)
 	for r := range k.rows {
 		row := &k.rows[r]
-		idle := func(w *sib) bool {
-			return w.kind == witness && !slices.ContainsFunc(row.sibs, func(s *sib) bool { return s.kind == cell && w.saw.has(s.dot) })
-		}
-		if k.archive(v.lost[r]); len(v.done[r]) > 0 || slices.ContainsFunc(row.sibs, idle) {
-			row.write(next(), func(s *sib) bool { return slices.Contains(v.done[r], s) || idle(s) })
+		if k.archive(v.lost[r]); len(v.done[r]) > 0 {
+			row.write(next(), func(s *sib) bool { return slices.Contains(v.done[r], s) })
 		}
 	}
 	for _, c := range v.lives {

@@ -69,6 +69,9 @@ func (w *world) note(at int, f *fact, took set) {
 	me, k := set(1)<<len(w.log), &w.knows[at]
 	w.log, w.took = append(w.log, f), append(w.took, took)
 	k.whole, k.head, k.row[0], k.row[f.row] = k.whole|me, k.head|me, k.row[0]|me, k.row[f.row]|me
+	for _, i := range each(f.replaced) {
+		k.row[w.log[i].row] |= me
+	}
 }
 
 // do takes a step, and gives what is wrong after it, or "".
@@ -123,7 +126,6 @@ func (w *world) do(s step) string {
 			}
 		}
 		if kn.head |= other.head; s.is == cut {
-			w.note(s.at, &fact{command: command{row: s.row}, isLook: true, knew: *kn}, 0)
 			break
 		}
 		kn.whole |= other.whole
@@ -142,7 +144,7 @@ func (w *world) do(s step) string {
 	}
 	if is := k.version(); is != was && slices.Compare(is.order[:], was.order[:]) <= 0 {
 		return "the version has not risen"
-	} else if after, _, _ := w.seen(s.at); s.is == tidy && w.off < 0 { // once the ends are logged, a version names one value
+	} else if after, _, _ := w.seen(s.at); s.is == tidy && w.off < 0 && k.whole() { // once the ends are logged, a version names one value
 		if i := slices.IndexFunc(w.named, func(n shownAs) bool { return n.version == is }); i < 0 {
 			w.named = append(slices.Clip(w.named), shownAs{is, after.view})
 		} else if w.named[i].view != after.view {

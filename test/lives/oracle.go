@@ -16,7 +16,7 @@ type fact struct {
 	command
 	stamp, typ, life, rank, base, baseOp, deadline, under int
 	lives, parts, replaced, outranks, takes, saw          set
-	counted, isLook, clears                               bool
+	counted, clears                                       bool
 	knew                                                  known
 	archives                                              set // the string commands that had lost. Only a comparison sets this
 }
@@ -76,7 +76,7 @@ func (w *world) oracle(k known) (a answer) {
 		}
 	}
 	for r, typ := range typeOf {
-		standing := w.facts(k.row[r], func(f *fact) bool { return (f.do <= rem || f.do == expire && f.typ == str) && f.row == r && !f.isLook })
+		standing := w.facts(k.row[r], func(f *fact) bool { return (f.do <= rem || f.do == expire && f.typ == str) && f.row == r })
 		for _, i := range each(k.row[r]) {
 			standing &^= w.log[i].replaced
 		}
@@ -89,8 +89,7 @@ func (w *world) oracle(k known) (a answer) {
 			removed, beaten := false, f.rank < rival(a.tops, typ)
 			for _, j := range each(dels) {
 				if d := w.log[j]; d.takes>>f.life&1 == 1 {
-					looked := w.facts(d.knew.whole&k.row[r], func(l *fact) bool { return l.isLook && l.knew.row[r]>>i&1 == 1 })
-					removed, beaten = removed || f.rank > d.under && (d.knew.whole>>i&1 == 1 || looked != 0), beaten || typ == hash && d.do != rem
+					removed, beaten = removed || f.rank > d.under && d.knew.whole>>i&1 == 1, beaten || typ == hash && d.do != rem
 				}
 			}
 			if _, deadline, late := w.fate(k, f.life); !removed && deadline > w.now && !beaten {
@@ -146,6 +145,11 @@ func (w *world) record(k known, c command) *fact {
 	if f.clears {
 		if f.replaced = w.facts(k.row[0], func(g *fact) bool { return g.row == 0 }); a.typ != str {
 			f.takes, f.under = alive, rival(a.tops, a.typ)
+			for r, rivals := range a.rivals {
+				if cells := w.facts(rivals, func(g *fact) bool { return g.do != rem }); a.value[r] != 0 && cells&^k.whole != 0 {
+					f.replaced |= cells
+				}
+			}
 		}
 	}
 	left := a.value

@@ -136,7 +136,10 @@ func (x *islands) writeRow(at, row, now, deadline int, op record.Op) {
 	}
 }
 
-func (x *islands) Claims(at int) (amounts int64) {
+func (x *islands) Claims(at, now int) (amounts int64) {
+	if s := x.sites[at]; !s.store.State(mergedKey).Within(s.held) { // any command would first correct the head
+		x.do(at, now, record.Op{Kind: record.End, Key: mergedKey})
+	}
 	for _, birth := range new(x.sites[at].store.State(mergedKey).Head()).Births() {
 		amounts |= x.births[birth]
 	}
@@ -162,7 +165,7 @@ func (x *islands) Add(at, row int, amount int64, now, deadline int) {
 		x.writeRow(at, row, now, deadline, record.Op{Kind: record.AddScore, Value: strconv.AppendInt(nil, amount, 10)})
 	case row > 0:
 		x.writeRow(at, row, now, deadline, incr)
-	case deadline != 0 && x.Read(at, now).Values == [lives.Rows]int64{} && x.Claims(at) == 0: // as a limiter does
+	case deadline != 0 && x.Read(at, now).Values == [lives.Rows]int64{} && x.Claims(at, now) == 0: // as a limiter does
 		x.do(at, now, incr, timed(record.Op{Kind: record.Expire, Key: mergedKey}, deadline))
 	default:
 		x.do(at, now, incr)

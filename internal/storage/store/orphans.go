@@ -23,6 +23,9 @@ type orphans struct {
 	mu     sync.Mutex           // for listed, under the store's read lock
 	listed map[frontier.Dot]int // losers to keep that merged may not show, each with the review in which that was noted
 
+	// byHead has the cells that a new head has made losers, though merged has their rivals. The rest of its merge may replace them. Each has its review too.
+	byHead map[frontier.Dot]int
+
 	byKey map[string][]record.Sibling
 	keys  []string // oldest first; some may have left byKey
 	count atomic.Int64
@@ -40,10 +43,28 @@ type orphan struct {
 	loser record.Sibling
 }
 
+// lasts reports whether a loser is not passing by.
+func (t *orphans) lasts(loser *record.Sibling) bool {
+	return loser.LostWithin(t.merged) && t.byHead[loser.Dot] == 0
+}
+
+// noteNewLosers is told of a row's losers under its last head, and under the next.
+func (t *orphans) noteNewLosers(before, after []record.Sibling) {
+	for i := range after {
+		if t.review == 0 || hasDot(before, &after[i]) {
+			continue
+		}
+		if t.byHead == nil {
+			t.byHead = map[frontier.Dot]int{}
+		}
+		t.byHead[after[i].Dot] = t.review + 1
+	}
+}
+
 // noteListed is told of a state whose conflicts a reader gets. A store that nobody reviews keeps no orphans, since nobody would archive them.
 func (t *orphans) noteListed(s record.State) {
 	for _, loser := range s.Losing() {
-		if t.review > 0 && !loser.LostWithin(t.merged) {
+		if t.review > 0 && !t.lasts(&loser) {
 			t.list(loser.Dot)
 		}
 	}
@@ -62,7 +83,7 @@ func (t *orphans) list(loser frontier.Dot) {
 func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 	t := &h.orphans
 	for _, loser := range before.Without(h.horizon.Horizon).Losing() {
-		keep := t.keepAll || t.listed[loser.Dot] != 0 || loser.LostWithin(t.merged)
+		keep := t.keepAll || t.listed[loser.Dot] != 0 || t.lasts(&loser)
 		switch {
 		case after.HasSibling(loser.Dot): // perhaps under a new winner
 			if keep && !t.keepAll {
@@ -86,6 +107,7 @@ func (s *Store) catchHidden(key []byte, was, is *record.Head) {
 	e, shown := &record.Entry{Key: key, Hidden: is.Lost(t, row)}, is.Shown(t, row)
 	if row.Forked() {
 		s.history.catchOrphans(e, was.Shown(t, row), shown)
+		s.history.orphans.noteNewLosers(append(was.Shown(t, row).Losing(), was.Lost(t, row)...), append(shown.Losing(), e.Hidden...))
 	}
 	s.keepLost(e, was, row, func(loser *record.Sibling) bool { return shown.HasSibling(loser.Dot) })
 }
@@ -109,7 +131,7 @@ func (s *Store) keepLost(e *record.Entry, head *record.Head, row record.State, s
 	row = head.Unaged(t, row, h.horizon.Horizon)
 	settled := head.Within(h.orphans.merged)
 	for _, loser := range head.Lost(t, row) {
-		keep := h.orphans.listed[loser.Dot] != 0 || (settled || loser.LostToRival()) && loser.LostWithin(h.orphans.merged)
+		keep := h.orphans.listed[loser.Dot] != 0 || (settled || loser.LostToRival()) && h.orphans.lasts(&loser)
 		if keep && !stays(&loser) && !hasDot(slices.Concat(e.Hidden, h.inMemory(e.Key)), &loser) {
 			h.orphans.catch(e.Key, loser)
 		}
@@ -216,7 +238,9 @@ func (s *Store) Review(seen frontier.Frontier, caughtUp bool) {
 	}
 	if t.review++; caughtUp {
 		t.merged = t.recent[0]
-		maps.DeleteFunc(t.listed, func(_ frontier.Dot, review int) bool { return review <= t.review-len(t.recent) })
+		isOld := func(_ frontier.Dot, review int) bool { return review <= t.review-len(t.recent) }
+		maps.DeleteFunc(t.listed, isOld)
+		maps.DeleteFunc(t.byHead, isOld)
 	}
 	t.forked.Store(len(s.states.suspects) > 0)
 	copy(t.recent[:], t.recent[1:])

@@ -22,6 +22,8 @@ type Product interface {
 	Cut(at, from, row, now int)
 	ChangeHost(at int)
 	RunChores(at, now int)
+	// RaiseFloor ends a round in which all islands have met. Chores may then free the key.
+	RaiseFloor(at, now int)
 	Read(at, now int) Answer
 	// Claims adds up the amounts that began the lives which an island takes to have members.
 	Claims(at, now int) int64
@@ -130,6 +132,10 @@ func (c *comparison) take(s step) string {
 		c.product.ChangeHost(s.at)
 	case tidy:
 		c.product.RunChores(s.at, c.now)
+	case rise:
+		if c.wrote {
+			c.product.RaiseFloor(s.at, c.now)
+		}
 	}
 	for at := range c.isles {
 		if at != s.at && s.is != wait {

@@ -98,6 +98,9 @@ type island struct {
 	history     []set
 	held        vv
 	log         int16
+	floor       floor
+	blank       blank
+	freed       bool
 	claimed     set  // see known
 	told, heard []vv // for each other island: the most that it may have; what it held when we last had all its writes
 }
@@ -174,7 +177,7 @@ func (k *island) look(now int) (v detail) {
 				v.done[r] = append(v.done[r], s)
 			} else if s.kind == cell {
 				c := v.lives[i]
-				runs, beaten := c.deadline() > now, s.rank < k.rivalTop(c.typ) || k.ended(c, s.lives)
+				runs, beaten := c.deadline() > now, s.rank < k.leastRank(c.typ) || k.ended(c, s.lives)
 				if by := where(c.removals, func(d removal) bool { return d.lives&s.lives != 0 && s.rank > d.under && d.held.has(s.dot) }); by != nil {
 					for _, d := range by {
 						if !slices.ContainsFunc(by, func(first removal) bool { return first != d && d.knew.has(first.dot) }) {
@@ -195,7 +198,10 @@ func (k *island) look(now int) (v detail) {
 			_, lost := settle(append(removed[by], where(row.sibs, func(s *sib) bool { return s.kind == tomb && by.held.has(s.dot) })...))
 			v.lost[r] = append(v.lost[r], lost...)
 		}
-		group, lost := settle(v.rivals[r])
+		group, lost := v.rivals[r], []set(nil) // all of a string's that are unbeaten add up
+		if r != 0 {
+			group, lost = settle(group)
+		}
 		v.group[r], v.lost[r], v.value[r] = group, append(v.lost[r], lost...), total(group...)
 		for _, c := range v.lives {
 			if v.value[r] != 0 && slices.ContainsFunc(v.rivals[r], func(s *sib) bool { return s.lives&c.lives != 0 }) {
@@ -337,6 +343,7 @@ func (k *island) run(c command, id, now int, next func() dot) bool {
 		if s.base = k.rivalTop(str); s.base > max(k.top[str], k.top[cleared]) {
 			s.base++
 		}
+		s.base = k.stringBase(s.base, exists || c.do == put)
 		s.rank = s.base
 	}
 	if c.do != rem {
@@ -377,6 +384,7 @@ func (k *island) take(b *island, me, from, row, now int, next func() dot) {
 			k.top[t] = max(k.top[t], b.top[t])
 		}
 	}
+	k.takeFloor(b)
 	for r := range k.rows {
 		if (row < 0 || r == row || r == 0) && !k.held.covers(b.rows[r].ctx) { // as Export, it sends only what is news
 			k.rows[r] = join(k.rows[r], b.rows[r])
@@ -443,7 +451,7 @@ type version struct {
 }
 
 func (k *island) version() (v version) {
-	v.order[0], v.ctx = slices.Max(k.top[:]), k.head.ctx
+	v.order[0], v.ctx = k.versionRank(), k.head.ctx
 	for i, seq := range v.ctx {
 		v.held[i] = min(seq, k.held[i])
 		v.order[1], v.order[2] = v.order[1]+int(seq), v.order[2]+int(v.held[i])

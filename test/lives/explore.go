@@ -11,7 +11,7 @@ import (
 var bug = map[string]bool{} // a test plants faults in design.go by name
 
 const short, long, tick = 50, 150, 100 // so a short deadline passes at the next tick, and a long one at the second
-const cmd, wait, merge, cut, newHost, tidy = 0, 1, 2, 3, 4, 5
+const cmd, wait, merge, cut, newHost, tidy, rise = 0, 1, 2, 3, 4, 5, 6
 
 type step struct {
 	is, at, from int
@@ -19,8 +19,8 @@ type step struct {
 }
 
 func (s step) String() string {
-	return [6]string{fmt.Sprintf("%c:%s/%d/%d", 'a'+s.at, []string{"put", "add", "rem", "del", "expire"}[s.do], s.row, s.ttl%forever), "tick",
-		fmt.Sprintf("%c<%c", 'a'+s.at, 'a'+s.from), fmt.Sprintf("%c<%c/%d", 'a'+s.at, 'a'+s.from, s.row), fmt.Sprintf("%c:host", 'a'+s.at), fmt.Sprintf("%c:tidy", 'a'+s.at)}[s.is]
+	return [7]string{fmt.Sprintf("%c:%s/%d/%d", 'a'+s.at, []string{"put", "add", "rem", "del", "expire"}[s.do], s.row, s.ttl%forever), "tick",
+		fmt.Sprintf("%c<%c", 'a'+s.at, 'a'+s.from), fmt.Sprintf("%c<%c/%d", 'a'+s.at, 'a'+s.from, s.row), fmt.Sprintf("%c:host", 'a'+s.at), fmt.Sprintf("%c:tidy", 'a'+s.at), fmt.Sprintf("%c:rise", 'a'+s.at)}[s.is]
 }
 
 type shownAs struct {
@@ -90,6 +90,11 @@ func (w *world) do(s step) string {
 		}
 	case tidy:
 		k.chores(w.now, next, func(q int) bool { return q != s.at && q != w.off })
+		k.free()
+	case rise:
+		if w.wrote = w.mayRise(s.at); w.wrote {
+			k.floor = k.floor.raised(w.now)
+		}
 	case cmd:
 		if s.do == put && s.row == 0 && v.typ != str { // a SET of a collection deletes it first
 			if fault := w.do(step{at: s.at, command: command{do: del}}); fault != "" {
@@ -246,6 +251,10 @@ func randomSteps(seed, many int) (steps []step, eager bool) {
 	for range 10 + r.IntN(31) {
 		s := from[r.IntN(len(from))]
 		steps = append(steps, []step{s, s, s, s, s, s, s, {is: wait}, {is: merge, at: s.at, from: (s.at + 1 + r.IntN(many-1)) % many}, {is: tidy + r.IntN(4)/3*(newHost-tidy), at: s.at}}[r.IntN(10)])
+	}
+	for at := len(steps); seed%5 == 4 && at > 5; { // so that keys are freed
+		at = r.IntN(at)
+		steps = slices.Insert(steps, at, rounds(r.IntN(many), many, []int{1, 3, 7, 8}[r.IntN(4)])...)
 	}
 	return steps, seed/6%2 == 0
 }

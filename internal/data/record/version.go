@@ -38,7 +38,7 @@ func (s State) Version() string {
 		return s.stringVersion(&v)
 	}
 	shown, other := s.stringVersion(&v), s.headVersion()
-	if v.underHead {
+	if v.underHead || shown == "" {
 		shown, other = other, shown
 	}
 	if shown >= other {
@@ -64,18 +64,18 @@ func (s State) SameVersion(t State) bool {
 }
 
 func (s State) stringVersion(v *view) string {
-	var places []string
-	top := v.top()
+	if !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !a.isOpaque() }) {
+		return ""
+	}
 	if v.hasPlainVersion() && !v.underHead {
 		return v.winner.version()
 	}
+	var places []string
+	top := v.top()
 	for i := range s.siblings {
 		if a := &s.siblings[i]; !a.isOpaque() {
 			places = append(places, a.place(&top))
 		}
-	}
-	if places == nil {
-		return ""
 	}
 	slices.Sort(places)
 	slices.Reverse(places)

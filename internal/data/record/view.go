@@ -178,8 +178,11 @@ func (v *view) applyPins(headPins pins) {
 // losesTo is for the pin of a cell with a lesser base. Increments count on a value in doubt, and so beat it only if it had expired by then.
 func (c *cell) losesTo(p pin) bool {
 	if p.kind == afterCount {
-		t := c.life.timer
-		return c.base.exists && max(c.base.stamp, t.by.stamp) < p.values && Due(t.deadline, p.counted)
+		t, by := c.life.timer, signer{c.base.stamp, c.Writer, c.base.author}
+		if len(c.tallies) > 0 { // it names only the node of its last increment
+			by.node = p.Node
+		}
+		return c.base.exists && p.beats(by) && t.by.stamp < p.values && Due(t.deadline, p.counted)
 	}
 	return p.beats(c.signer())
 }

@@ -3,6 +3,7 @@ package order
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/session"
 	"atoll/test/lives"
 )
 
@@ -110,9 +112,22 @@ func (x *islands) run(at, now int, steps ...step) {
 func (x *islands) do(at, now int, ops ...record.Op) {
 	var steps []step
 	for _, op := range ops {
-		steps = append(steps, step{op: op})
+		steps = append(steps, step{op: op, writer: 1})
+	}
+	if len(ops) > 0 && now%3 == 0 && !slices.ContainsFunc(ops, func(op record.Op) bool { return op.IsChore() || op.Kind == record.Del || op.Kind.Adds() }) {
+		steps[0].op.Turn = afterDoubt(modelEpoch + int64(now))
+		for i := range steps {
+			steps[i].writer = record.Writer(10 + now)
+		}
 	}
 	x.run(at, now, steps...)
+}
+
+// afterDoubt is the turn of a session that has moved after a write which was never saved. Its pins must change nothing.
+// Increments and deletes get none, since those count on, or beat, any island's earlier write.
+func afterDoubt(now int64) session.Turn {
+	overwrites := session.Overwrites(nil).With(mergedKey, now).WithValue(mergedKey, now)
+	return session.Turn{Session: uint64(now), At: now, Ceiling: now + 1800, Life: 2400, Overwrites: overwrites, Left: session.Moves{{Key: 2, Floor: now}}}
 }
 
 func timed(op record.Op, deadline int) record.Op {
@@ -210,6 +225,23 @@ func (x *islands) RunChores(at, now int) {
 	for range 2 { // a life's notice comes before its drop
 		x.do(at, now, x.sites[at].chores(x.holders(at))...)
 	}
+	keys, _, _ := x.sites[at].store.Freeable(0, 100)
+	for _, key := range keys {
+		x.do(at, now, record.Op{Kind: record.Free, Key: key})
+	}
+}
+
+// RaiseFloor names what all hold, which leaves out the chores that have run since they met.
+func (x *islands) RaiseFloor(at, now int) {
+	s := x.sites[at]
+	shared := s.held
+	for _, other := range x.sites {
+		shared = shared.Intersect(other.held)
+	}
+	floor := s.store.Floor().Next(shared, modelEpoch+int64(now))
+	floor.Strict = true
+	x.do(at, now, floor.Op())
+	s.store.Holds(s.held)
 }
 
 func (x *islands) Read(at, now int) (a lives.Answer) {

@@ -239,7 +239,6 @@ func (x *islands) RaiseFloor(at, now int) {
 		shared = shared.Intersect(other.held)
 	}
 	floor := s.store.Floor().Next(shared, modelEpoch+int64(now))
-	floor.Strict = true
 	x.do(at, now, floor.Op())
 	s.store.Holds(s.held)
 }

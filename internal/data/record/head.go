@@ -16,8 +16,9 @@ import (
 
 // facts are what a head's value holds.
 type facts struct {
-	tops     [Types]rank // the highest that each type has had. A cell below another type's is beaten for good
-	top      rank        // the highest of any collection, or DEL of one
+	tops     [Types]rank   // the highest that each type has had. A cell below another type's is beaten for good
+	topsBy   [Types]signer // of those, but for a string's
+	top      rank          // the highest of any collection, or DEL of one
 	topBy    signer
 	pins     pins
 	lives    []headLife // no two share a birth
@@ -110,11 +111,28 @@ func (h *Head) settle() {
 func (h *Head) topOf(t Type) rank {
 	top := h.tops[t]
 	for i := range h.lives {
-		if l := &h.lives[i]; l.kind == t && l.pinned > top.stamp {
-			top = rank{stamp: l.pinned}
+		if l := &h.lives[i]; l.kind == t {
+			top = top.max(h.pinnedRank(t, l.pinned))
 		}
 	}
 	return top
+}
+
+// pinnedRank is the rank that a pin gives the edits of a type. It has none if it would beat a collection that is not the write in doubt.
+func (h *Head) pinnedRank(t Type, pinned int64) rank {
+	for other := TypeHash; pinned != 0 && other < Types; other++ {
+		if h.tops[other].compare(h.tops[t]) > 0 && !h.pins.cover(h.topsBy[other]) {
+			return rank{}
+		}
+	}
+	return rank{stamp: pinned}
+}
+
+// raiseType takes in a cell of a type.
+func (f *facts) raiseType(t Type, to rank, by signer) {
+	if to.compare(f.tops[t]) > 0 {
+		f.tops[t], f.topsBy[t] = to, by
+	}
 }
 
 // rivalTop is the rank that a cell of a type must be above.
@@ -326,6 +344,7 @@ func (s State) headVersion() string {
 	slices.Sort(steps)
 	slices.Reverse(steps)
 	top, _, _ := s.headTop()
+	top = top.max(rank{stamp: s.lastHead().base.stamp}) // a removal after a doubt has no rank, yet must be above a missing key
 	version := append(appendRank(nil, top), strings.Join(slices.Compact(steps), "_")...)
 	if least := s.stringRank().max(s.headStringTop()); least != (rank{}) {
 		version = appendRank(append(version, '/'), least)

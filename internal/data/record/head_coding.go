@@ -11,7 +11,7 @@ import (
 //
 //	value   = headMark, role, and for a head: word, origins, tops, lives, removals, and any from before format 8
 //	word    = event, flags, the step's count and log; if a flag says so: deadline, setting, due
-//	tops    = top, its signer, pins, a bit for each type that has a top, and those
+//	tops    = top, its signer, pins, a bit for each type that has a top, and those, each with a signer unless it is top
 //	life    = kind, flags, births, signer, records, latest, wrote; by the flags: timers, passed, pinned, notice, idle, adopts
 //	removal = kind, form, dot, signer, lives, held, lacked, under, again
 //
@@ -178,12 +178,20 @@ func (c headCoder) appendTops(b []byte, f *facts) []byte {
 		present |= flag(top != rank{}, 1<<t)
 	}
 	b = wire.AppendUint(b, present)
-	for _, top := range f.tops {
+	for t, top := range f.tops {
 		if top != (rank{}) {
 			b = c.appendRank(b, top)
 		}
+		if f.isSigned(Type(t)) {
+			b = c.appendSigner(b, f.topsBy[t], c.stamp)
+		}
 	}
 	return b
+}
+
+// isSigned reports whether the top of a type needs a signer of its own.
+func (f *facts) isSigned(t Type) bool {
+	return t != TypeString && f.tops[t] != rank{} && f.tops[t] != f.top
 }
 
 func (c headCoder) readTops(r *wire.Reader, f *facts) {
@@ -192,6 +200,11 @@ func (c headCoder) readTops(r *wire.Reader, f *facts) {
 	for t := range f.tops {
 		if present&(1<<t) != 0 {
 			f.tops[t] = c.readRank(r)
+		}
+		if f.isSigned(Type(t)) {
+			f.topsBy[t] = c.readSigner(r, c.stamp)
+		} else if t != 0 && f.tops[t] != (rank{}) {
+			f.topsBy[t] = f.topBy
 		}
 	}
 }

@@ -168,7 +168,7 @@ func (l *headLife) fuse(other *headLife) {
 // join takes in those of a concurrent head. f must have slices of its own.
 func (f *facts) join(other *facts) {
 	for t := range f.tops {
-		f.tops[t] = f.tops[t].max(other.tops[t])
+		f.raiseType(Type(t), other.tops[t], other.topsBy[t])
 	}
 	if other.top.compare(f.top) > 0 {
 		f.top, f.topBy = other.top, other.topBy
@@ -240,7 +240,7 @@ func (h *Head) mayStand(l *headLife) bool {
 // stands reports whether the cells of a hash that have a birth and a pin are unbeaten.
 // A pin outranks a string only by voiding it, since that tells whose write the string was.
 func (h *Head) stands(l *headLife, birth rank, pinned int64) bool {
-	if birth.compare(h.tops[TypeString]) <= 0 || birth.max(rank{stamp: pinned}).compare(h.rivalTop(l.kind)) < 0 {
+	if birth.compare(h.tops[TypeString]) <= 0 || birth.max(h.pinnedRank(l.kind, pinned)).compare(h.rivalTop(l.kind)) < 0 {
 		return false
 	}
 	return !h.isDeleted(l, birth.dot, pinned)

@@ -67,8 +67,9 @@ func (s State) lastHead() (last Sibling) {
 func (n *headWrite) by(op *Op) {
 	before := n.pins
 	n.pins = n.pins.after(op, n.longest(), n.timers())
-	for i := range before { // a pin stays for as long as it keeps edits from a DEL
-		if pin := before[i : i+1]; slices.ContainsFunc(n.removals, func(r removal) bool { return pin.cover(r.by) }) {
+	for i := range before { // a pin stays for as long as it keeps edits from a DEL, or from another type
+		beatsType := func(by signer) bool { return by != n.topsBy[n.Type] && before[i].covers(by) }
+		if pin := before[i : i+1]; slices.ContainsFunc(n.topsBy[:], beatsType) || slices.ContainsFunc(n.removals, func(r removal) bool { return pin.cover(r.by) }) {
 			n.pins = n.pins.join(pin)
 		}
 	}
@@ -204,6 +205,7 @@ func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []S
 	case e.Adds:
 		l = n.begin(e, op)
 	default: // its tombs belong to no life
+		n.replaces = true
 		n.by(&by)
 		return n.state()
 	}
@@ -211,7 +213,7 @@ func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []S
 		if l.wrote, l.pinned = max(l.wrote, e.Now), max(l.pinned, in.pinned); e.Type != TypeHash {
 			l.latest = n.w.rank()
 		}
-		n.tops[e.Type] = n.tops[e.Type].max(l.latest)
+		n.raiseType(e.Type, l.latest, op.signer(n.w))
 		n.raise(l.latest, op)
 	}
 	if l.timer = l.longest(n.pins); !e.Left {

@@ -37,9 +37,9 @@ func (h *Head) placeOf(a *Sibling) (*headLife, rank) {
 }
 
 // rankOf is that of a cell against other types. A hash is of no use in part, so its cells go by the birth of their life.
-func rankOf(l *headLife, birth rank, a *Sibling) rank {
+func (h *Head) rankOf(l *headLife, birth rank, a *Sibling) rank {
 	if l.kind == TypeHash {
-		return birth.max(rank{stamp: a.in.pinned})
+		return birth.max(h.pinnedRank(l.kind, a.in.pinned))
 	}
 	return a.rank()
 }
@@ -66,7 +66,7 @@ func (h *Head) fateOf(a *Sibling) fate {
 
 // fateIn is that of a cell of a life.
 func (h *Head) fateIn(l *headLife, birth rank, a *Sibling) fate {
-	own := rankOf(l, birth, a)
+	own := h.rankOf(l, birth, a)
 	isBeaten := l.kind == TypeHash && !h.stands(l, birth, a.in.pinned) || l.kind != TypeHash && own.compare(h.rivalTop(l.kind)) <= 0
 	for i := range h.removals {
 		r := &h.removals[i]
@@ -227,11 +227,11 @@ func lostUnder(t Type, row State, held frontier.Frontier, taken func(*Sibling) b
 // firstTakes reports whether a removal takes a cell, and knew of no other that does.
 func (h *Head) firstTakes(r *removal, a *Sibling) bool {
 	l, birth := h.placeOf(a)
-	if l == nil || !r.takes(a, birth, rankOf(l, birth, a)) {
+	if l == nil || !r.takes(a, birth, h.rankOf(l, birth, a)) {
 		return false
 	}
 	return !slices.ContainsFunc(h.removals, func(first removal) bool {
-		return first.dot != r.dot && (r.held.Has(first.dot) || r.lacked.Has(first.dot)) && first.takes(a, birth, rankOf(l, birth, a))
+		return first.dot != r.dot && (r.held.Has(first.dot) || r.lacked.Has(first.dot)) && first.takes(a, birth, h.rankOf(l, birth, a))
 	})
 }
 

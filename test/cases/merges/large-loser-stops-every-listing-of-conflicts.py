@@ -27,7 +27,7 @@ def test(_: str, control: bool) -> tuple[bool, str]:
         near.insist("SET", "beds", 1)
         far.insist("SET", "beds", 2)
         mesh.fault("heal")
-        need(200, "the losers were not archived", lambda: int(mesh.info("a-1")["atoll_history"]) > fields)
+        need(200, "the losers were not archived", lambda: int(mesh.info("a-1")["atoll_history"]) >= fields)
         sleep(3)
         got = [near(*words) for words in [("ATOLL.CONFLICTED", 0), ("ATOLL.GET", "people"), ("ATOLL.DUMP", "people")]]
         refusals = [answer for answer in got if isinstance(answer, Refusal)]

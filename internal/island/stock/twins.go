@@ -34,8 +34,9 @@ func (h *Host) Uncount(op *record.Op, state record.State, w *Want) (ledger recor
 	if ledger = state.Ledger(); w == nil {
 		return ledger, nil
 	}
-	units, _ := h.toUndo(op, state)
-	w.units = min(w.units, units) // less may be due than when it began to wait
+	if units, parts := h.toUndo(op, state); units < w.units { // less is due than when it began to wait, and perhaps of other shares
+		w.units, w.parts = units, parts
+	}
 	h.take(&ledger, w)
 	return ledger, h.pay(&ledger, h.due(op, state), w.units)
 }

@@ -105,7 +105,7 @@ func (c *comparison) take(s step) string {
 	if s.is == cmd {
 		c.claim(s.at, c.now+1)
 	}
-	if s.is == cmd && s.do == expire && s.ttl == forever && c.isles[s.at].look(c.now+1).deadline == forever {
+	if s.is == cmd && s.do == expire && s.ttl == forever && c.lastsWhole(s.at) {
 		c.now++
 		return "" // as in Redis, that PERSIST is no write
 	}
@@ -157,6 +157,12 @@ func (c *comparison) take(s step) string {
 		}
 	}
 	return ""
+}
+
+// lastsWhole reports whether the key shows, and no part of it has a deadline.
+func (c *comparison) lastsWhole(at int) bool {
+	v := c.isles[at].look(c.now + 1)
+	return v.shown != 0 && !slices.ContainsFunc(v.lives, func(l *sib) bool { return l.lives&v.shown != 0 && l.deadline() != forever })
 }
 
 // noteLate follows a merge. No read has a clock, so a value lasts until a host has logged its end, and can lose until then.

@@ -109,8 +109,11 @@ func (s State) mayBeTimed() bool {
 // Due reports whether a deadline has come, if there is one.
 func Due(deadline, now int64) bool { return deadline != 0 && deadline <= now }
 
-// retimes reports whether an Expire changes a key with this deadline.
-func (op *Op) retimes(deadline int64) bool {
+// retimes reports whether an Expire changes a key with this deadline. partly says that some of its value has a sooner one.
+func (op *Op) retimes(deadline int64, partly bool) bool {
+	if op.Timing == NoDeadline && partly {
+		return true
+	}
 	switch t := op.Timing; {
 	case t.Rule() == KeepDeadline, t&IfUntimed != 0 && deadline != 0, op.Cond == IfDeadline && wire.NewReader(op.Match).Int() != deadline:
 		return false

@@ -245,7 +245,7 @@ func (h *Head) Admits(s State, op *Op) (r Result, writes bool) {
 		r.Status = Outdated
 	case !op.allowed(anyHead, true):
 		r.Status = Skipped
-	case op.Kind == Expire && !op.retimes(h.Deadline()): // a PERSIST must beat the deadline of a write in doubt even so
+	case op.Kind == Expire && !op.retimes(h.Deadline(), slices.ContainsFunc(h.lives, func(l headLife) bool { return l.shows && l.timer.deadline != 0 })): // a PERSIST must beat the deadline of a write in doubt even so
 		r.Status = Skipped
 		return r, op.Timing == NoDeadline && (op.Cond == Always || op.Cond == Derived) && op.Floor > s.lastHead().base.stamp
 	}

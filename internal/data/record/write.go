@@ -88,7 +88,7 @@ func (s State) check(v *view, op *Op) (r Result) {
 	switch {
 	case s.outdates(op):
 		r.Status = Outdated
-	case !op.allowed(old, existed), op.Kind == Expire && !op.retimes(v.winner.deadline()):
+	case !op.allowed(old, existed), op.Kind == Expire && !op.retimes(v.winner.deadline(), v.due() != 0):
 		r.Status = Skipped
 	case op.Kind == Incr && op.Cond != Derived && !v.winner.base.isStock(): // CountTo has checked a derived one
 		r.Number, r.Status = add(old, existed, op.Delta)

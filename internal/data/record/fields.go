@@ -173,7 +173,7 @@ func (c *Coder) readValue(r *wire.Reader, into *base, form uint64) {
 		return
 	}
 	into.value, into.exists = c.Known, true
-	if n := c.from(r, valueLengths).Uint(); n > MaxValueBytes+1 && !c.hidden || n > maxNoteBytes+1 {
+	if n := c.from(r, valueLengths).Uint(); n > MaxValueBytes+1 && !c.hidden && !into.isStock() || n > maxNoteBytes+1 {
 		r.Fail()
 	} else if n > 0 {
 		into.value = c.from(r, values).Take(int(n - 1))

@@ -201,14 +201,22 @@ func (r *Recount) add(s Surplus, part tally, share uint32, several bool) {
 	if d.several = d.several || several; slices.Contains(d.backs, back) {
 		return
 	}
-	size := len(s.value.base.value) + (len(d.backs)+1)*2*maxLineBytes
-	if s.tally == stockDigest && had.count == 0 && (size > maxCorrectedBytes || size > maxSinglyCorrectedBytes && !s.run.ranked) {
+	size := len(s.value.base.value) + (len(d.backs)+1)*lineBytes(back)
+	if s.tally == stockDigest && had.count == 0 && size > maxLedgerBytes {
 		r.Full = true
 		return
 	}
 	if d.backs = append(d.backs, back); len(d.backs) == 1 {
 		r.dueOn[id.valueID], r.due, r.bytes = d, append(r.due, d), r.bytes+len(s.Key)+s.value.Size()
 	}
+}
+
+// lineBytes is the most that a correction adds to a ledger. Undoing a put may take a second line for its debt.
+func lineBytes(b *takeBack) int {
+	if b.sum.low < 0 {
+		return 2 * maxLineBytes
+	}
+	return maxLineBytes
 }
 
 // Due counts the values that Ops will write, and about their bytes.

@@ -82,7 +82,7 @@ func (s State) WithLedger(g Ledger, by *Op, w Write) (next State, hidden []Sibli
 
 func (s State) withLedger(g Ledger, corrections []tally, by *Op, w Write) (next State, hidden []Sibling, r Result) {
 	stock := Sibling{base: stockBase(g.Encode())}
-	if g.overflows() || len(stock.base.value) > MaxValueBytes {
+	if size := len(stock.base.value); g.overflows() || size > maxLedgerBytes || size > MaxValueBytes && by.Kind != Uncount {
 		return s, nil, Result{Status: Overflow}
 	}
 	v := s.view()

@@ -61,9 +61,9 @@ type Correction struct {
 	Origin frontier.Origin
 }
 
-// A ledger gets no new line for a correction past these sizes, so that takes and puts have room.
-// The first is for twins that are not ranked, each of which needs its own.
-const maxSinglyCorrectedBytes, maxCorrectedBytes = MaxValueBytes * 3 / 4, MaxValueBytes * 15 / 16
+// maxLedgerBytes leaves room for corrections. An app's command is refused once a ledger has passed
+// the size of a value, since it might run twice. So only the resends from before then have to fit.
+const maxLedgerBytes = 4 * MaxValueBytes
 
 // undo is what takes m back, as a part of the correction with that name. Like a ledger's line, it counts units.
 func (m move) undo(name Digest, ranked bool) tally {

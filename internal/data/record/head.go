@@ -38,6 +38,7 @@ type Head struct {
 	past   frontier.Frontier
 	tokens []frontier.Dot // the births of the hashes that have one
 	event  Event
+	pinned bool // any life is
 	hollow bool // see MayBeHollow
 }
 
@@ -46,14 +47,14 @@ func (s State) Head() Head {
 	h := Head{past: s.Past(), Sure: true}
 	var latest *Sibling
 	var writers int
-	var latestShows bool
+	var latestShows, hasString bool
 	var cleared frontier.Frontier
 	for i := range s.siblings {
 		a := &s.siblings[i]
 		if a.cleared != nil {
 			cleared = cleared.Union(*a.cleared)
 		}
-		if a.role() == isToken {
+		if hasString = hasString || a.role() == isString; a.role() == isToken {
 			h.tokens = append(h.tokens, a.Dot)
 		}
 		if a.role() != isHead {
@@ -71,8 +72,8 @@ func (s State) Head() Head {
 		h.Sure, h.hollow = h.Sure && w.sure, h.hollow || !w.exists || !w.event.adds()
 	}
 	h.before.deleted = h.before.deleted.Union(cleared)
-	if strings := s.stringRank(); strings.compare(h.tops[TypeString]) > 0 {
-		h.tops[TypeString] = strings
+	if hasString && s.stringRank().compare(h.tops[TypeString]) > 0 {
+		h.tops[TypeString] = s.stringRank()
 		if slices.ContainsFunc(h.lives, func(l headLife) bool { return l.shows }) {
 			h.Sure, h.hollow = false, true
 		}
@@ -87,6 +88,7 @@ func (s State) Head() Head {
 // settle works out all that follows from the facts.
 func (h *Head) settle() {
 	h.Type, h.Exists, h.Live = TypeString, false, nil
+	h.pinned = slices.ContainsFunc(h.lives, func(l headLife) bool { return l.pinned != 0 })
 	for t := TypeHash; t < Types; t++ {
 		if h.topOf(t).compare(h.rivalTop(t)) > 0 {
 			h.Type = t
@@ -110,7 +112,7 @@ func (h *Head) settle() {
 // topOf is the highest rank of a type's cells, against other collections.
 func (h *Head) topOf(t Type) rank {
 	top := h.tops[t]
-	for i := range h.lives {
+	for i := 0; h.pinned && i < len(h.lives); i++ {
 		if l := &h.lives[i]; l.kind == t {
 			top = top.max(h.pinnedRank(t, l.pinned))
 		}
@@ -223,10 +225,10 @@ func (h *Head) longest() (longest timer) {
 	return longest
 }
 
-// Due is the soonest deadline that a host must log, or 0. A life with a notice needs no end unless it is written again.
+// Due is the soonest deadline that a host must log, or 0. A life that has a notice, and can show nothing, needs no end unless it is written again.
 func (h *Head) Due() (due int64) {
 	for i := range h.lives {
-		if l := &h.lives[i]; l.runs() && l.timer.deadline != 0 && (l.shows || !l.noticed()) && (due == 0 || l.timer.deadline < due) {
+		if l := &h.lives[i]; l.runs() && l.timer.deadline != 0 && (l.mayShow || !l.noticed()) && (due == 0 || l.timer.deadline < due) {
 			due = l.timer.deadline
 		}
 	}

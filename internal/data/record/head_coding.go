@@ -156,12 +156,7 @@ func readHead(a *Sibling) (w word, f facts) {
 	w = cutWord(r, a)
 	c := headCoder{&Coder{Origins: ReadTable(r)}, a.Stamp}
 	c.readTops(r, &f)
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		f.lives = append(f.lives, c.readLife(r))
-	}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		f.removals = append(f.removals, c.readRemoval(r))
-	}
+	f.lives, f.removals = readEach(r, c.readLife), readEach(r, c.readRemoval)
 	if r.Len() > 0 {
 		f.before = oldFacts{c.readRecords(r), c.readRecords(r), r.Int()}
 	}
@@ -169,6 +164,16 @@ func readHead(a *Sibling) (w word, f facts) {
 		return word{}, facts{}
 	}
 	return w, f
+}
+
+// readEach is wire.ReadList for large items. A false count takes little memory.
+func readEach[T any](r *wire.Reader, read func(*wire.Reader) T) []T {
+	count := r.Count()
+	items := make([]T, 0, min(count, 2*keptLives))
+	for ; count > 0 && r.Err() == nil; count-- {
+		items = append(items, read(r))
+	}
+	return items
 }
 
 func (c headCoder) appendTops(b []byte, f *facts) []byte {

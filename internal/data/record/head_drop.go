@@ -77,7 +77,7 @@ func (n *headWrite) drop(lives []Dropped) bool {
 }
 
 // keptLives is how many a head holds in full before it forgets any.
-const keptLives = 8
+const keptLives = 4
 
 // forget keeps the head of a key that is emptied or deleted all the time from growing until the next drop. It comes before a birth.
 // Any other island that has written the last life brings its own copy. So only the removal must stay, which stands for the token too, and this island's changes of deadline are lost.

@@ -123,7 +123,8 @@ func (n *headWrite) state() (next State, hidden []Sibling) {
 		head.base.dot, head.base.stamp = n.w.Dot, n.w.Stamp
 	}
 	head.base.kind, head.base.exists, head.base.value = max(n.Type, TypeHash), true, encodeHead(&said, &n.facts, n.w.Stamp)
-	siblings := append(slices.Clip(n.strings), head)
+	var room [2]Sibling
+	siblings := append(append(room[:0], n.strings...), head)
 	for _, birth := range n.tokens {
 		if i := slices.IndexFunc(n.old.siblings, func(a Sibling) bool { return a.Dot == birth }); i >= 0 {
 			siblings = append(siblings, n.old.siblings[i])
@@ -190,14 +191,15 @@ func (h *Head) joins(e *Edit, op *Op) membership {
 
 // Edited is the write w that follows an edit's rows. op is its Open, as Timed gives it.
 func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []Sibling) {
-	n, in := h.write(s, w), h.joins(e, op)
-	by := *op
-	if n.event, n.Sure = e.Event.In(e.Type), e.Sure; e.Chore && h.Exists {
-		n = h.chore(s, w.Dot)
+	in := h.joins(e, op)
+	if e.Chore && h.Exists {
+		n := h.chore(s, w.Dot)
 		n.event = e.Event.In(e.Type)
 		n.lifeOf(in.birth).touch(e.First.Seq, w.Dot, false)
 		return n.state()
 	}
+	n, by := h.write(s, w), *op
+	n.event, n.Sure = e.Event.In(e.Type), e.Sure
 	var l *headLife
 	switch {
 	case h.Exists:

@@ -138,6 +138,11 @@ func (h *Head) Lacks(row State) bool {
 	return slices.ContainsFunc(row.siblings, func(a Sibling) bool { return a.role() == isString && !h.past.Has(a.Dot) })
 }
 
+// Known is a row without the writes that h has yet to hear of.
+func (h *Head) Known(row State) State {
+	return row.only(func(a *Sibling) bool { return h.past.Has(a.Dot) })
+}
+
 // A Judgement is what a head makes of a row.
 type Judgement struct {
 	Value []byte

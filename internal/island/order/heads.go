@@ -119,7 +119,7 @@ func (s *sequencer) runOnHead(st *step, state record.State, w record.Write) reco
 // removed is the state that the next record makes, if that deletes a collection.
 func (s *sequencer) removed(st *step, state record.State, head *record.Head, w record.Write) (next record.State, hidden []record.Sibling) {
 	unheld := record.Unheld{Records: s.unheld(st.op.Key, head)}
-	unheld.Mixed = unheld.Records != nil && !s.takeRowsAhead(st, head, unheld.Records)
+	unheld.Mixed = len(unheld.Records.Intersect(head.Live)) > 0 && !s.takeRowsAhead(st, head, unheld.Records)
 	w.Dot = s.builder.Next()
 	next, hidden = head.Removed(state, &st.op, unheld, w)
 	return next, s.unaged(state, hidden)

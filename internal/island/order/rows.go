@@ -70,10 +70,10 @@ func (o *opened) fits() bool {
 // lookAt opens a key of any type.
 func (s *sequencer) lookAt(st *step) *opened {
 	s.closeRows()
-	state, t := s.living(st).Clone(), st.op.Opens()
+	state, t := s.living(st), st.op.Opens()
 	o, head := &s.opened, s.livingHead
-	if !state.HasHead() {
-		head = state.Head()
+	if !state.HasHead() { // or else it is a copy already
+		state, head = state.Clone(), state.Head()
 	}
 	*o = opened{step: *st, is: true, kind: t, state: state, head: head, edit: record.Edit{Type: t, First: s.builder.Next(), Chore: s.isChore()}}
 	if !head.Exists {
@@ -121,8 +121,8 @@ func (s *sequencer) closeRows() {
 func (s *sequencer) memberLeft(o *opened) (left, sure bool) {
 	key, head := o.step.op.Key, &o.head
 	switch {
-	case o.added:
-		return true, head.Sure || head.Exists && head.Candidates() == 1
+	case o.added: // a tomb that is away may beat an increment
+		return true, (head.Sure || head.Exists && head.Candidates() == 1) && s.unheld(key, head) == nil
 	case !head.Exists:
 		return false, head.Sure
 	}

@@ -301,3 +301,26 @@ func BenchmarkMembers(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkSmallCollections times a host's whole work on a new hash, and on a set that each removal empties.
+func BenchmarkSmallCollections(b *testing.B) {
+	write := func(t record.Type, kind record.Kind, key []byte) []record.Op {
+		return []record.Op{record.OpenOp(t, key, 1), {Kind: kind, Key: record.AppendRowKey(nil, t, key, "f"), Value: []byte("1")}}
+	}
+	for name, ops := range map[string]func(n int) []record.Op{
+		"new hash": func(n int) []record.Op { return write(record.TypeHash, record.Set, fmt.Append(nil, n)) },
+		"queue":    func(n int) []record.Op { return write(record.TypeSet, record.Kind(n%2), mergedKey) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			s, n := newSite(1, new(int64(1e12))), 0
+			var request []record.Op
+			for b.ReportAllocs(); b.Loop(); n++ {
+				if request = append(request, ops(n)...); len(request) >= 32 {
+					s.do(request...)
+					request = request[:0]
+				}
+			}
+			b.ReportMetric(float64(s.store.Stats().Bytes)/float64(n), "B/key")
+		})
+	}
+}

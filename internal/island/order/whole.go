@@ -43,11 +43,11 @@ func (s *sequencer) lackedOf(key []byte, records frontier.Frontier) (coming, awa
 	return s.Lacks(key, s.store.Needed(key, records).Minus(s.from(1)))
 }
 
-// unheld is the records that a head names, and whose rows a split or a write-off keeps from the host. No write waits for those, or erases them.
+// unheld is the records that a head has seen, and whose rows a split or a write-off keeps from the host. No write waits for those, or erases them.
 func (s *sequencer) unheld(key []byte, head *record.Head) frontier.Frontier {
-	_, away := s.lacked(key, head)
-	if s.Forgone != nil && !s.from(1).Covers(head.Live) {
-		away = away.Union(s.Forgone(key, s.store.Needed(key, head.Live).Minus(s.from(1))))
+	_, away := s.lackedOf(key, head.Past())
+	if s.Forgone != nil && !head.Within(s.from(1)) {
+		away = away.Union(s.Forgone(key, s.store.Needed(key, head.Past()).Minus(s.from(1))))
 	}
 	if len(away) == 0 {
 		return nil

@@ -106,8 +106,9 @@ func (s *Store) catchHidden(key []byte, was, is *record.Head) {
 	row := s.states.state(key)
 	e, shown := &record.Entry{Key: key, Hidden: is.Lost(t, row)}, is.Shown(t, row)
 	if row.Forked() {
-		s.history.catchOrphans(e, was.Shown(t, row), shown)
-		s.history.orphans.noteNewLosers(append(was.Shown(t, row).Losing(), was.Lost(t, row)...), append(shown.Losing(), e.Hidden...))
+		rivals := was.Shown(t, was.Known(row)) // a cell that was ahead of its head may never show
+		s.history.catchOrphans(e, rivals, shown)
+		s.history.orphans.noteNewLosers(append(rivals.Losing(), was.Lost(t, row)...), append(shown.Losing(), e.Hidden...))
 	}
 	s.keepLost(e, was, row, func(loser *record.Sibling) bool { return shown.HasSibling(loser.Dot) })
 }

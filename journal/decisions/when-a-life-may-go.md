@@ -53,6 +53,8 @@ The old code had 53 and 142 with all here. In the other three runs its second ha
 
 The last two rows are probably the wait for the note of what was heard, and for the pause in rounds after each merge.
 
+On three real processes, 40,000 hashes of 500 bytes expired 8 s after they were written. With one node cut off, a keeper had 6 MB left 10 s after the last write, which is their names. With all here it had no marker after 25 s.
+
 While anything expires, a roll call goes round every 0.25 s plus 5 ms for each node. In a split it lists the absent nodes by name. A collection that expires takes one more record, for its drop. A heal's first link with each node waits for one write of the meta file. None of this was timed on 400 nodes.
 
 Lives as a whole doubled the cost of an `HSET` in `BenchmarkMembers`, from about 15 to 30 µs on a crowded machine, and from 19 allocations to 42. Most of that is in decoding and copying heads.

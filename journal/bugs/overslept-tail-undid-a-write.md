@@ -12,7 +12,7 @@
 
 **Cost.** Such writes are dropped even if nobody went on, and the next epoch may begin a new origin. None of them was confirmed.
 
-**Left.**
+**Left,** and [since fixed in part](late-tail-beat-later-counts.md).
 
 - Both crash (`TestOpenWhatTheLeadersCrashedWithUndoesALaterWrite`). In one run the host crashes just before its sync. In the other it syncs, answers `OK`, and loses its disk. The standby returns with the same disk and gets the same packets, and must keep the write in the second run.
 - A standby that has reported to another island keeps its tail. Discarding it [was tried](late-tail-undid-saved-writes.md), and that island waited without end. Nothing new was tried.

@@ -34,3 +34,22 @@ confirmed it on the failing commit, with the fix switched on for that one epoch,
 ## A planted bug that no seed catches
 `order-before-catching-up` still disables its guard: four scripts fail with it, one because two increments both give 1. No seed in 4,000 does.
 Probably, though I did not measure it, the host's wait for tails now covers the common case. `plant` now also runs a script for this bug.
+
+## A late tail that would win
+
+After a crash of both leaders, nobody knows whether the tail was saved. A later `SET` beats it by its stamp, but later increments did not. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Discard it once its host is back without it | The standby may return first, and the host never. An old disk at the host would lose a saved write |
+| Put the whole tail in the history | If the host's disk is gone, saved writes to untouched keys would stop showing, and a take or a stream's entry has no place there |
+| Take it with the conflicting entries emptied | Another island may hold the real records under the same numbers |
+| Confirm only once the standby has synced that the batch is committed | A late tail is then never a confirmed one. It puts a message and a sync on every write, and a batch that both had synced would still return |
+| Pin every increment of an island that lost both leaders | It would beat the other side's confirmed `SET` in every such split |
+| **Restore each count that the tail would beat, and then take the tail as it is** | Chosen |
+
+The restore has the stamp of the last increment, so it beats no later write of a third island. It comes first and has seen the tail's write, so the late value is never shown. If the tail was confirmed after all, one of two confirmed writes goes to the history either way, and it is now the earlier.
+
+**A wrong guess.** The journal said that a test with a confirmed write left the same disks as the crash, so that both needed one answer. They differ: there the standby has noted the commit, so the write comes by a merge and still wins. Only a crash within its 20 ms leaves the same disks.
+
+**Cost.** None without a late tail. With one, the host waits for one commit.

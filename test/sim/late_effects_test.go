@@ -98,20 +98,54 @@ func TestWhatTheLeadersOversleptUndoesNoLaterWrite(t *testing.T) {
 	})
 }
 
-// The host's disk is the same as an old copy of one that has saved the write.
-func TestOpenWhatTheLeadersCrashedWithUndoesALaterWrite(t *testing.T) {
-	onSeeds(t, calmSites, idle(), func(b bench) {
-		b.leaveTailWithBothLeaders(func(host, standby *Machine) { b.killAll(host, standby) })
-		b.Mend()
-		b.Run(8 * time.Second)
-		got := fmt.Sprint(b.values(b.Machine("a-2"), "n"))
-		if b.expectFailure(got == "[100 41]", "the value and its conflicts are %s", got); got != "[100 41]" && got != "[41]" {
-			b.t.Errorf("they are %s", got)
+// The host's disk is the same as an old copy of one that has saved the write, so its value is kept.
+func TestWhatTheLeadersCrashedWithUndoesNoLaterWrite(t *testing.T) {
+	for _, order := range [][]string{{"a-0", "a-1"}, {"a-1", "a-0"}} {
+		for _, gap := range []time.Duration{0, 4 * time.Second} {
+			t.Run(fmt.Sprint(order, gap), func(t *testing.T) {
+				onSeeds(t, calmSites, idle(), func(b bench) {
+					b.leaveTailWithBothLeaders(func(host, standby *Machine) { b.killAll(host, standby) })
+					for _, node := range order {
+						b.Start(b.Machine(node), scenario.DiskKept)
+						b.servesOnly("a-2", "n", "41", gap)
+					}
+					b.servesOnly("a-2", "n", "41", 8*time.Second)
+					b.save("a-2", addOne)
+					b.awaitValues("n", "42", "100")
+				})
+			})
 		}
+	}
+}
+
+// The tail has a field's recount, a delete of a counter with a deadline, and a key that nobody has written since.
+func TestALateTailUndoesNoCountOfAnyKindAndKeepsItsOtherWrites(t *testing.T) {
+	t.Parallel()
+	hash := []byte("ward")
+	open, field := record.OpenOp(record.TypeHash, hash, 1), record.AppendRowKey(nil, record.TypeHash, hash, "beds")
+	unjudged(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.save("a-0", open, record.Op{Key: field, Value: []byte("40")}, setOp("n", "40"), expireIn("n", time.Minute))
+		b.Run(time.Second)
+		host, standby := b.Machine("a-0"), b.Machine("a-1")
+		b.Cut(standby, host, true)
+		b.send(host.ID, open, record.Op{Key: field, Value: []byte("100")}, record.Op{Kind: record.Del, Key: []byte("n")}, setOp("calm", "late"))
+		b.awaitTail(standby.ID)
+		b.Run(30 * ms)
+		b.killAll(host, standby)
+		b.Cut(standby, host, false)
+		b.Run(4 * time.Second)
+		b.save("a-2", open, record.Op{Kind: record.Incr, Key: field, Delta: 1}, addOne)
+		b.Mend()
+		b.awaitValues("calm", "late")
+		b.awaitValues("n", "41")
+		b.awaitValues(string(field), "41", "100")
+		b.Run(time.Minute)
+		b.awaitValues("n", "-")
 	})
 }
 
-// The standby and the rest of the island see what they see in the test above, and the host's disk is the same too.
+// The standby has noted that the write was saved, so it is that of a split.
 func TestWhatTheLeadersSavedOutlastsAnOldCopyOfTheHostsDisk(t *testing.T) {
 	t.Parallel()
 	unjudged(t, calmSites, idle(), func(b bench) {

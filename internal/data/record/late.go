@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 )
 
@@ -23,4 +24,19 @@ func (b Batch) Late() Batch {
 		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|LateTicket)
 	}
 	return late
+}
+
+// Outlast gives the op that restores the latest loser of s, with its deadline, if that was written after a Set or Del among
+// the late records and loses to it. The restore should have the loser's stamp and writer.
+func (s State) Outlast(key []byte, late frontier.Frontier) (_ Op, loser Conflict, ok bool) {
+	winner, overwrites := s.Overwrite()
+	if !overwrites || !late.Has(winner.Dot) {
+		return Op{}, Conflict{}, false
+	}
+	for _, c := range s.Conflicts(nil) {
+		if c.Stamp > max(winner.Stamp, loser.Stamp) {
+			loser, ok = c, true
+		}
+	}
+	return Op{Kind: Restore, Key: key, Match: []byte(loser.Version), Delta: reorders}, loser, ok
 }

@@ -98,7 +98,7 @@ func (h *Host) nextBundle(now time.Duration) bool {
 // losers gives the entries of its key's history that a step needs.
 func (s *sequencer) losers(st *step) ([]record.Sibling, record.Horizon, error) {
 	base, needs := st.op.HistoryBase()
-	if !needs {
+	if !needs || st.recall == nil { // the host's own restores are of losers in the state
 		return nil, record.Horizon{}, nil
 	}
 	if st.recall.read == nil {

@@ -23,7 +23,8 @@ changes nothing. To bring the new secret into use with no outage:
   2. Once every node has done so, restart each again without the old one.
 
 A secret that a person chose no longer starts a node. Run this once with it, and
-start every node with the result. The mesh keeps its data, but not its tokens.`,
+start every node with the result. The mesh keeps its data. As the old secret, the
+chosen one makes no link, but lets earlier tokens and carried files in.`,
 		Example: "  (umask 077; atoll new-secret --secret-file mesh.secret > next.secret)",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -116,15 +116,14 @@ func TestNoNodeRunsWithAChosenSecretAndItsFolderGoesOnWithTheNext(t *testing.T) 
 		{"init", "--dir", t.TempDir(), "--secret-file", chosen},
 		{"recover", "--dir", dir, "--secret-file", chosen},
 		{"serve", "--show-settings", "--dir", dir, "--secret-file", chosen},
-		{"serve", "--show-settings", "--dir", dir, "--secret-file", next, "--old-secret-file", chosen},
 	} {
 		if err := prepareAtoll(t.Context(), io.Discard, append(args, "--id", "old")...)(); err == nil || !strings.Contains(err.Error(), "not made by atoll") {
 			t.Errorf("%q gave %v", args, err)
 		}
 	}
 
-	old := serveNode(t, append([]string{"--dir", dir, "--id", "old", "--secret-file", next}, anyLoopbackPorts...)...)
-	serveNode(t, append([]string{"--dir", t.TempDir(), "--id", "new", "--secret-file", next, "--seed", old.mesh}, anyLoopbackPorts...)...)
+	old := serveNode(t, append([]string{"--dir", dir, "--id", "old", "--secret-file", next, "--old-secret-file", chosen}, anyLoopbackPorts...)...)
+	added := serveNode(t, append([]string{"--dir", t.TempDir(), "--id", "new", "--secret-file", next, "--seed", old.mesh}, anyLoopbackPorts...)...)
 	app := user{t, old.Options().Addr}
 	app.await("OK", "set", "beds", "12")
 	token, name, err := session.Parse([]byte(app.ask("ATOLL.SESSION IFLOST")))
@@ -132,5 +131,14 @@ func TestNoNodeRunsWithAChosenSecretAndItsFolderGoesOnWithTheNext(t *testing.T) 
 	guess := secret.MeshOf([]byte(phrase))
 	if checked, _ := token.Checked(guess.ID(), 0, 0); name == guess.Token() || token.Seal == 0 || checked.Seal != 0 {
 		t.Errorf("the chosen secret explains the name %x or the seal %x", name, token.Seal)
+	}
+
+	earlier := session.Token{}.Text(guess.Token())
+	given, err := old.Conn().Do(t.Context(), "ATOLL.SESSION", earlier).Text()
+	if _, name, _ = session.Parse([]byte(given)); err != nil || name != guess.Token() {
+		t.Errorf("a token from before gave the name %x, %v", name, err)
+	}
+	if err := added.Do(t.Context(), "ATOLL.SESSION", earlier).Err(); err == nil {
+		t.Error("a node with no old secret took that token")
 	}
 }

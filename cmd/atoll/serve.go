@@ -203,16 +203,18 @@ func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
 		return cfg, fmt.Errorf(`read the old secret: %w; once the change is over, take that setting out`, err)
 	}
 	if len(cfg.OldSecret) > 0 {
-		if !secret.Made(cfg.OldSecret) {
-			return cfg, errors.New("the old secret was not made by atoll, so it could be guessed: start without it, and give every node the new one")
-		}
-		if secret.MeshOf(cfg.OldSecret) != secret.MeshOf(cfg.Secret) {
+		if secret.Folders(cfg.OldSecret) != secret.Folders(cfg.Secret) {
 			return cfg, errors.New(`the secret and the old secret belong to different meshes; make the new one with "atoll new-secret"`)
 		}
 		if bytes.Equal(cfg.OldSecret, cfg.Secret) {
 			return cfg, errors.New(`the secret is still the old one; "atoll serve --show-settings" without the old secret says where it comes from`)
 		}
-		log.Warn("the old secret is accepted too; take it away once every node has the new one")
+		if secret.Made(cfg.OldSecret) {
+			log.Warn("the old secret is accepted too; take it away once every node has the new one")
+		} else {
+			cfg.ChosenSecret, cfg.OldSecret = cfg.OldSecret, nil
+			log.Warn("the old secret could be guessed, so it only opens carried files and tokens; take it away once those are in")
+		}
 	}
 	password, err := settings.ReadSecret(f.passwordFile, passwordVariable, warn)
 	if err != nil {

@@ -49,8 +49,8 @@ func (b backend) Read(r *cache.Read) {
 	b.loop.command(event{read: r})
 }
 
-func (b backend) CatchUp(at, within time.Duration, done func()) {
-	b.loop.command(event{do: func(time.Duration) { b.Node.CatchUp(at, within, done) }})
+func (b backend) CatchUp(at time.Duration, done func()) {
+	b.loop.command(event{do: func(time.Duration) { b.Node.CatchUp(at, done) }})
 }
 
 var _ server.Operator = (*observer)(nil)

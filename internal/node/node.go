@@ -32,6 +32,8 @@ type Config struct {
 	Role      cache.Role
 	Secret    []byte
 	OldSecret []byte // also accepted while the mesh changes its secret
+	// ChosenSecret is an old one that could be guessed. It makes no link, but its carried files and tokens are taken.
+	ChosenSecret []byte
 
 	Listen    string   // the mesh's UDP socket
 	Advertise []string // where peers can reach it; by default, on every interface
@@ -100,7 +102,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	node := newObserver(backend{l.node, l}, cfg.Version)
 	memory, _ := usableMemory(machineMemory())
 	srv, err := server.New(server.Config{
-		Mesh: secret.MeshOf(cfg.Secret), Node: record.WriterOf(cfg.ID), Password: cfg.Password, Timeout: cfg.Timeout,
+		Mesh: secret.MeshOf(cfg.Secret), Renamed: len(cfg.ChosenSecret) > 0, Node: record.WriterOf(cfg.ID), Password: cfg.Password, Timeout: cfg.Timeout,
 		MaxConnections: cfg.MaxConnections, Folder: cfg.FS, Boot: bootID(), Version: cfg.Version, Log: cfg.Log, Tight: l.node.Tight, Lost: l.node.Lost,
 		Users: node, Secret: string(cfg.Secret), WithBroker: l.withBroker, Memory: memory, WriteTrip: l.node.WriteTrip,
 	}, node)
@@ -174,7 +176,8 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)
 	m, _ := measure(cfg, machineMemory()) // the disk is tried again in a moment
 	l.node, err = member.New(
-		member.Config{ID: cfg.ID, CopyOf: cfg.CopyOf, Site: cfg.Site, RAM: cfg.RAM, Capacity: m.Capacity(), Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, HistoryAge: cfg.HistoryAge, Addresses: l.addresses, Seeds: l.seeds},
+		member.Config{ID: cfg.ID, CopyOf: cfg.CopyOf, Site: cfg.Site, RAM: cfg.RAM, Capacity: m.Capacity(), Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, ChosenSecret: cfg.ChosenSecret,
+			HistoryAge: cfg.HistoryAge, Addresses: l.addresses, Seeds: l.seeds},
 		member.Env{FS: cfg.FS, Runner: l, Pacer: &l.pacer, Send: l.udp.send, Rand: &l.rand, Wall: wallClock(cfg.ClockOffsetFile), Boot: bootID(), Log: cfg.Log, Scripts: server.NewScripts()},
 		bootTime())
 	if err == nil {

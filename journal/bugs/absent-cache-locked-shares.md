@@ -1,5 +1,7 @@
 # One absent cache locked a restarted keeper's shares
 
+**Since undone** for a holder's restart; see [snapshots](../decisions/snapshots.md).
+
 **Found by** a model-run tester of the known issues (`known/dead-cache-locks-shares`).
 
 **How it showed.** All keepers ran and the stock read 98, but takes got `NOSHARE` for the 35 s watched.

@@ -8,6 +8,6 @@
 
 **Fix.** [A node runs only with a drawn secret](../decisions/only-drawn-secrets.md).
 
-**Tests.** `TestNoNodeRunsWithAChosenSecretAndItsFolderGoesOnWithTheNext`, whose four refusals fail without it, and `TestAChosenSecretsSuccessorKeepsItsFoldersAndOwesItNoName`. `TestANodeServesTheFolderOfRelease010` takes a real folder through the step.
+**Tests.** `TestNoNodeRunsWithAChosenSecretAndItsFolderGoesOnWithTheNext`, whose three refusals fail without it, and `TestAChosenSecretsSuccessorKeepsItsFoldersAndOwesItNoName`. `TestANodeServesTheFolderOfRelease010` takes a real folder through the step.
 
 **Left.** Packets and tokens from before the upgrade still test guesses of the old secret, and so do those of a mesh that release 0.5.0 or earlier moved off it. That secret opens only the files that were carried under it.

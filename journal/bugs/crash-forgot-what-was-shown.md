@@ -16,7 +16,7 @@
 
 **Failed on the way.** With lenders alone, the caches of the host's site refused after a power cut until their keepers were back, and two tests of a site's start failed, one with a wait of 5.1 s. So the [outposts](../decisions/offsite-ok.md) stand in for that site.
 
-**Left.**
+**Left,** and since fixed for [the host's site](cache-showed-an-unsent-write.md) and [a failed disk](failed-disk-forgot-what-was-shown.md).
 
 - Such a cache may have read a value that had yet to leave its site (`TestOpenACacheOfTheHostsSiteThatCrashesAsItsLinkFailsGoesBack`). To close that, reads of keys just written would have to wait for another site too. That was not built.
 - A node whose disk has failed or stalled serves on, and saves nothing.

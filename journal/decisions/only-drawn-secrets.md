@@ -16,4 +16,4 @@
 
 **What went.** Drawn names on links, in `meta` and in carried files; the wait and the refusal of `ATOLL.SESSION` on a node with no name, with the Go client's handling of it; and the list of phrases.
 
-**Costs.** A script that gives its own secret must take one from `atoll new-secret --new-mesh`. A mesh that was founded with a chosen secret needs one step in its upgrade, and its apps' tokens are refused afterwards. Someone who types 52 varied capitals in the form of a key still gets past the check.
+**Costs.** A script that gives its own secret must take one from `atoll new-secret --new-mesh`. A mesh that was founded with a chosen secret needs one step in its upgrade, and takes earlier tokens and carried files only while the chosen secret is given as the old one. That makes no link. Someone who types 52 varied capitals in the form of a key still gets past the check.

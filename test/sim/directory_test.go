@@ -321,3 +321,22 @@ func TestANodeOfAnyRoleThatStopsUnderLoadCanBeForgotten(t *testing.T) {
 		expectUnaccounted(nil)
 	})
 }
+
+func TestASnapshotThatIsOlderThanItsNodeWasSeenAnswersForNobody(t *testing.T) {
+	for disk, want := range map[scenario.Disk]record.Verdict{scenario.DiskOld: record.Unknown, scenario.DiskKept: record.NotSaved} {
+		unjudged(t, pairAndThree, idle(), func(b bench) {
+			b.refound(3)
+			m := b.Machine("b-0")
+			m.oldDisk = m.Disk.Clone()
+			b.Run(11 * time.Minute) // with no news, so only the age renews its advert
+			b.Kill(m, true)
+			b.Start(m, disk)
+			b.Run(10 * time.Second)
+			b.expectOutcome("a-1", "x", want)
+			if disk == scenario.DiskOld {
+				b.mustForget("a-1", true, m.ID)
+				b.expectOutcome("a-1", "x", record.NotSaved)
+			}
+		})
+	}
+}

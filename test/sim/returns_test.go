@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -244,37 +246,89 @@ func TestACacheOfTheHostsSiteThatCrashesInASplitDoesNotGoBackAtAnother(t *testin
 	})
 }
 
-// That looks like a power cut of its whole site, after which it must serve through the other.
-func TestOpenACacheOfTheHostsSiteThatCrashesAsItsLinkFailsGoesBack(t *testing.T) {
-	t.Parallel()
-	unjudged(t, poweredSites, idle(), func(b bench) {
-		b.crashAtTheHostsSite(func() {
-			b.send("a-0", setOp("k", "new"))
-			b.Run(100 * ms)
-			b.wantRead("a-4", "k", "new")
+// The cache crashes at each time after a read of a write that has not left its site.
+func TestACacheOfTheHostsSiteThatCrashesAsItsLinkFailsDoesNotGoBack(t *testing.T) {
+	for _, after := range []time.Duration{20 * ms, 500 * ms, 1200 * ms} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			t.Parallel()
+			unjudged(t, poweredSites, idle(), func(b bench) {
+				shown := ""
+				b.crashAtTheHostsSite(func() {
+					b.send("a-0", setOp("k", "new"))
+					b.Run(100 * ms)
+					b.readNow(b.Machine("a-4"), "k", func(value string) { shown = value })
+					b.Run(after)
+				})
+				if shown == "new" {
+					b.servesOnly("a-4", "k", "new", 6*time.Second)
+				} else if after > time.Second {
+					b.t.Errorf("after %v the read has given %q", after, shown)
+				}
+			})
 		})
-		b.Run(5 * time.Second)
-		got := b.values(b.Machine("a-4"), "k")
-		b.expectFailure(len(got) > 0 && got[0] == "old", "a-4 has shown the new value, and gives %v", got)
+	}
+}
+
+func TestOnlyReadsOfUnsentWritesWaitAtTheHostsSite(t *testing.T) {
+	onSeeds(t, poweredSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("a-4", "calm", "1")
+		b.keepWriting(3*time.Second, "a-5")
+		b.Run(time.Second)
+		b.Do("{do: link, name: ab, up: false}")
+		b.send("a-0", setOp("k", "new"))
+		b.Run(100 * ms)
+		shown := map[string]string{}
+		for _, key := range []string{"k", "calm"} {
+			b.readNow(b.Machine("a-4"), key, func(value string) { shown[key] = value })
+		}
+		if b.Run(100 * ms); fmt.Sprint(shown) != "map[calm:1]" {
+			b.t.Errorf("with the link down, the cache has shown %v", shown)
+		}
+		b.Do("{do: link, name: ab, up: true}")
+		if b.Run(time.Second); shown["k"] != "new" {
+			b.t.Errorf("with the link up, it has shown %v", shown)
+		}
 	})
 }
 
-func TestOpenACacheWhoseDiskHadFailedGoesBackAfterACrash(t *testing.T) {
-	t.Parallel()
-	unjudged(t, calmSites, idle(), func(b bench) {
-		m := b.Machine("b-4")
-		b.Run(6 * time.Second)
-		b.set(m.ID, "k", "old")
-		b.Run(3 * time.Second)
-		b.BreakDisk(m, DiskHangs, 7*time.Second)
-		b.Do("{do: split, sides: [[a], [b]]}")
-		b.Run(6 * time.Second)
-		b.set(m.ID, "k", "new")
-		b.Kill(m, true)
-		b.Do("{do: split, sides: [[a, b-4], [rest]]}")
-		b.Start(m, scenario.DiskKept)
-		b.Run(6 * time.Second)
-		got := b.values(m, "k")
-		b.expectFailure(len(got) > 0 && got[0] == "old", "b-4 has saved the new value, and gives %v", got)
-	})
+// The disk fails at each time around a split. The node shows what it may, crashes, and starts on the other side.
+func TestACacheWhoseDiskHadFailedDoesNotGoBackAfterACrash(t *testing.T) {
+	for _, fault := range []DiskFault{DiskHangs, DiskFailsSync} {
+		for _, before := range []time.Duration{0, 1200 * ms, 5 * time.Second} {
+			for _, after := range []time.Duration{0, 6 * time.Second} {
+				t.Run(fmt.Sprint(fault, " ", before, " ", after), func(t *testing.T) {
+					t.Parallel()
+					unjudged(t, calmSites, idle(), func(b bench) { b.showWithAFailedDisk(fault, before, after) })
+				})
+			}
+		}
+	}
+}
+
+func (b bench) showWithAFailedDisk(fault DiskFault, before, after time.Duration) {
+	m := b.Machine("b-4")
+	b.Run(6 * time.Second)
+	b.set(m.ID, "k", "old")
+	b.Run(6 * time.Second)
+	b.BreakDisk(m, fault, before+after+3*time.Second)
+	for end := b.now + before; b.now < end; b.Run(200 * ms) {
+		b.send(m.ID, setOp("busy", "1"))
+	}
+	b.Do("{do: split, sides: [[a, b-0, b-4], [rest]]}")
+	b.Run(after)
+	b.send("a-0", setOp("k", "new"))
+	b.Run(100 * ms)
+	shown := b.values(m, "k")
+	if before == 5*time.Second && after == 0 && shown == nil {
+		b.t.Fatal("the node refused, though every keeper knew of its disk")
+	}
+	b.Kill(m, true)
+	b.Do("{do: split, sides: [[a, b-0], [rest]]}")
+	b.Run(5 * time.Second)
+	if b.Start(m, scenario.DiskKept); slices.Contains(shown, "new") {
+		b.servesOnly(m.ID, "k", "new", 8*time.Second)
+	}
+	b.Do("{do: heal}")
+	b.awaitValues("k", "new")
 }

@@ -24,12 +24,17 @@ func (b bench) crashAndStart(node string) {
 	b.Run(8 * time.Second)
 }
 
-func TestARestartedHolderDoesNotWaitForCaches(t *testing.T) {
+// Its disk may be from before one of them stood by.
+func TestARestartedHolderWaitsForCachesUntilTheyAreBackOrWrittenOff(t *testing.T) {
 	withStock(t, func(b bench) {
 		b.Run(2 * time.Second)
 		b.killAll(b.Machine("a-2"), b.Machine("c-2"))
 		b.crashAndStart("b-0")
 		b.crashAndStart("a-0")
+		b.expectTake("c-1", 10, record.NoShare)
+		b.Start(b.Machine("a-2"), scenario.DiskKept)
+		b.mustForget("a-0", true, "c-2")
+		b.Run(4 * time.Second)
 		b.expectTake("c-1", 10, record.Applied)
 	})
 }
@@ -73,8 +78,7 @@ func TestARestartedHolderWaitsForAKeeperThatHasNeverLed(t *testing.T) {
 	})
 }
 
-// See journal/bugs/absent-cache-locked-shares.md.
-func TestOpenAHoldersSnapshotMissesATakeThatOnlyACacheHas(t *testing.T) {
+func TestAHoldersSnapshotMissesNoTakeThatOnlyACacheHas(t *testing.T) {
 	withStock(t, func(b bench) {
 		b.Run(2 * time.Second)
 		holder, cache := b.Machine("b-0"), b.Machine("b-2")
@@ -88,11 +92,11 @@ func TestOpenAHoldersSnapshotMissesATakeThatOnlyACacheHas(t *testing.T) {
 		b.Do("{do: heal}")
 		b.Start(holder, scenario.DiskOld)
 		b.Run(15 * time.Second)
-		b.insist("a-0", takeOp(10))
+		b.expectTake("a-0", 10, record.NoShare)
 		b.Start(cache, scenario.DiskKept)
 		b.Run(15 * time.Second)
-		total := b.Machine("a-0").Node.Store().State(stockKey).Ledger().Total()
-		b.expectFailure(total < 0, "the total is %d", total)
+		b.expectTake("a-0", 6, record.Applied)
+		b.expectShares("0")
 	})
 }
 

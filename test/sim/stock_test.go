@@ -129,7 +129,7 @@ func TestAStocksHolderGrantsNothingAfterAStartUntilAllHaveAnswered(t *testing.T)
 				b.save("b-1", record.PutOp(stockKey, 1, record.IfPresent)) // it begins a new share
 				b.expectTake("b-1", 1, record.Applied)
 				b.doAndSettle("{do: heal}")
-				if disk == scenario.DiskEmpty {
+				if disk != scenario.DiskKept { // the folder that it replaced may be put back
 					b.mustForget("a-0", true, "b-0")
 				}
 				b.Run(4 * time.Second)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/test/drill/scenario"
+	"atoll/test/sim/memfs"
 )
 
 func putOp(units int64) record.Op { return record.PutOp(stockKey, units, record.IfPresent) }
@@ -147,9 +149,9 @@ func TestAStockTakesBackThousandsOfResentTakes(t *testing.T) {
 
 // putBackTheOnlyCopy leaves the standby with the only copy of a take, and starts it on another folder.
 // Its own is put back once apps have taken all that they can.
-func (b bench) putBackTheOnlyCopy(other scenario.Disk) {
+func (b bench) putBackTheOnlyCopy(old *memfs.FS, other scenario.Disk) {
 	host, standby := b.Machine("a-0"), b.Machine("a-1")
-	standby.oldDisk = standby.Disk.Clone()
+	standby.oldDisk = cmp.Or(old, standby.Disk.Clone())
 	b.send("a-0", takeOp(8))
 	b.awaitTail(standby.ID)
 	b.Kill(host, true)
@@ -170,9 +172,19 @@ func (b bench) putBackTheOnlyCopy(other scenario.Disk) {
 	b.Run(15 * time.Second)
 }
 
+func TestAFolderThatAnOldSnapshotHadReplacedTakesNoStockBelowZero(t *testing.T) {
+	withStock(t, func(b bench) {
+		standby := b.Machine("a-1")
+		snapshot := standby.Disk.Clone()
+		b.Run(11 * time.Minute)
+		b.putBackTheOnlyCopy(snapshot, scenario.DiskOld)
+		b.expectShares("0")
+	})
+}
+
 func TestAReplacedFolderThatIsPutBackTakesNoStockBelowZero(t *testing.T) {
 	withStock(t, func(b bench) {
-		b.putBackTheOnlyCopy(scenario.DiskEmpty)
+		b.putBackTheOnlyCopy(nil, scenario.DiskEmpty)
 		b.expectShares("0")
 	})
 }
@@ -180,7 +192,7 @@ func TestAReplacedFolderThatIsPutBackTakesNoStockBelowZero(t *testing.T) {
 func TestAFolderThatAnOldCopyHadReplacedTakesNoStockBelowZero(t *testing.T) {
 	withStock(t, func(b bench) {
 		b.showBirths(b.Machine("a-1"))
-		b.putBackTheOnlyCopy(scenario.DiskOld)
+		b.putBackTheOnlyCopy(nil, scenario.DiskOld)
 		b.expectShares("0")
 	})
 }
@@ -188,7 +200,7 @@ func TestAFolderThatAnOldCopyHadReplacedTakesNoStockBelowZero(t *testing.T) {
 // A snapshot of a folder is the folder itself, after a crash that came before the take.
 func TestOpenAFolderThatASnapshotHadReplacedTakesAStockBelowZero(t *testing.T) {
 	withStock(t, func(b bench) {
-		b.putBackTheOnlyCopy(scenario.DiskOld)
+		b.putBackTheOnlyCopy(nil, scenario.DiskOld)
 		total := b.Machine("a-0").Node.Store().State(stockKey).Ledger().Total()
 		b.expectFailure(total < 0, "the total is %d", total)
 	})

@@ -40,7 +40,7 @@ func (c *conn) awaitsProof(k *call) bool {
 	}
 	if !a.asked {
 		a.asked = true
-		b.CatchUp(c.opened, c.server.hold, func() {
+		b.CatchUp(c.opened, func() {
 			a.caughtUp.Store(true)
 			c.sock.wake()
 		})

@@ -106,7 +106,7 @@ func (f *fake) Held() frontier.Frontier                 { return *f.held.Load() 
 func (f *fake) Seen() frontier.Frontier                 { return f.Held() }
 func (f *fake) WriterName(record.Writer) string         { return "n1" }
 
-func (f *fake) CatchUp(_, _ time.Duration, done func()) {
+func (f *fake) CatchUp(_ time.Duration, done func()) {
 	if arrivals := f.arrivals.Load(); arrivals != nil {
 		*arrivals <- done
 	} else {

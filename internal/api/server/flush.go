@@ -32,7 +32,7 @@ func (c *conn) flushKeys(args [][]byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.server.backstop)
 	defer cancel()
 	if !b.Hopeless() {
-		await(ctx, func(done func(bool)) { b.CatchUp(c.now, c.server.hold, func() { done(true) }) })()
+		await(ctx, func(done func(bool)) { b.CatchUp(c.now, func() { done(true) }) })()
 	}
 	first, _ := c.server.flushedTo.Load().(string)
 	deleted, from, wrapped := 0, first, false

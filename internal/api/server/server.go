@@ -53,7 +53,7 @@ type Backend interface {
 	// Read calls r.Done once, by r.Deadline. It checks freshness and r.Need itself.
 	Read(r *cache.Read)
 	// CatchUp calls done once reads will show all that was saved before a time, or there is no use in waiting.
-	CatchUp(at, within time.Duration, done func())
+	CatchUp(at time.Duration, done func())
 	// Store is nil while reads must go through Read. Fresh and Held come first.
 	Store() *store.Store
 	// Serving reports whether the node answers reads, in either way.
@@ -80,7 +80,9 @@ type Backend interface {
 // Config sets up a Server. Zero numbers take the defaults.
 type Config struct {
 	// Mesh tells this mesh's session tokens from another's, and seals their floors. It is zero for a mesh with no name.
-	Mesh           secret.Mesh
+	Mesh secret.Mesh
+	// Renamed says that tokens from before may have any name. Those of another mesh are then refused by their records.
+	Renamed        bool
 	Node           record.Writer // names this node in them
 	Password       string        // empty for none
 	Timeout        time.Duration // every command is answered this soon after it arrives

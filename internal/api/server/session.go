@@ -17,14 +17,15 @@ import (
 
 // memory is what a connection remembers between commands.
 type memory struct {
-	taken   session.Token     // the tokens that it took on, and its own ID and floor
-	brought frontier.Frontier // what this node must hold for them
-	seen    frontier.Frontier // covers all that this node has shown it
-	ceiling int64             // of its writes, once it has asked for one
-	doubted int64             // the highest floor that its own writes have left
-	joined  int64             // see session.Turn
-	resumed bool              // it has taken on a token
-	receipt receipt
+	taken    session.Token     // the tokens that it took on, and its own ID and floor
+	brought  frontier.Frontier // what this node must hold for them
+	seen     frontier.Frontier // covers all that this node has shown it
+	ceiling  int64             // of its writes, once it has asked for one
+	doubted  int64             // the highest floor that its own writes have left
+	joined   int64             // see session.Turn
+	resumed  bool              // it has taken on a token
+	meshName uint32            // of its last token, since the Go client takes a change for another mesh
+	receipt  receipt
 
 	// These tell a session that two apps are using from one that has moved; see wentOn.
 	outOfTurn   bool          // a write has been refused so, since the app last went on
@@ -129,18 +130,18 @@ func (c *conn) token(args [][]byte) {
 		c.out.Error(arityError("atoll.session"))
 		return
 	}
-	mesh := c.server.cfg.Mesh
+	mesh := cmp.Or(c.meshName, c.server.cfg.Mesh.Token())
 	// IFLOST keeps a write that a lost connection left unanswered below the session's next; that gain was not measured. A
 	// client must ask for it, since it has to keep the token. Use it in any client that moves a session between nodes, as
 	// the Go client does. See journal/decisions/session-order.md.
 	if len(args) == 2 && named(args[1], "iflost") {
-		c.tokenIfLost(mesh.Token())
+		c.tokenIfLost(mesh)
 		return
 	}
 	taken, process := c.taken, c.server.process
 	if len(args) == 2 {
 		more, from, err := session.Parse(args[1])
-		if err == nil && from != mesh.Token() {
+		if err == nil && from != c.server.cfg.Mesh.Token() && !c.server.cfg.Renamed {
 			err = session.ErrOtherMesh
 		}
 		if err != nil {
@@ -148,7 +149,7 @@ func (c *conn) token(args [][]byte) {
 			return
 		}
 		var explained bool
-		if more, explained = more.Checked(mesh.ID(), taken.Seal, c.server.bestTime(c.now)); !explained {
+		if more, explained = more.Checked(c.server.cfg.Mesh.ID(), taken.Seal, c.server.bestTime(c.now)); !explained {
 			c.out.Error(errTokenAhead)
 			return
 		}
@@ -157,7 +158,7 @@ func (c *conn) token(args [][]byte) {
 		if more.ID != taken.ID {
 			taken.Left = nil
 		}
-		taken = taken.Join(more)
+		taken, mesh = taken.Join(more), from
 		taken.ID = cmp.Or(more.ID, session.NewID(more.Process))
 	} else {
 		taken.ID = c.sessionID()
@@ -165,13 +166,13 @@ func (c *conn) token(args [][]byte) {
 	meshTime := c.server.backend.MeshTime(c.now)
 	taken = taken.Aged(meshTime).UsedAt(uint32(c.server.cfg.Node), process, meshTime)
 	taken = c.sealed(taken)
-	token, err := encodeToken(mesh.Token(), taken.Join(session.Token{Process: process, There: c.seen}))
+	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
 	if err != nil {
 		c.out.Error("ERR " + err.Error())
 		return
 	}
 	c.taken, c.brought, c.joined = taken, taken.Need(process), meshTime
-	c.resumed = c.resumed || len(args) == 2
+	c.resumed, c.meshName = c.resumed || len(args) == 2, mesh
 	c.firstRead.spared = len(taken.There)+len(taken.Elsewhere) > 0
 	c.out.Bulk(token)
 }

@@ -55,7 +55,9 @@ func (m *Manifest) append(b []byte) []byte {
 }
 
 func readManifest(r *wire.Reader) Manifest {
-	return Manifest{level.Level(r.Byte()), r.Text(), r.Text(), r.Int(), r.Bytes(), r.Bytes(), users.ReadTable(r), frontier.Read(r), r.Int(), r.Uint()}
+	m := Manifest{level.Level(r.Byte()), r.Text(), r.Text(), r.Int(), r.Bytes(), r.Bytes(), users.ReadTable(r), frontier.Read(r), r.Int(), r.Uint()}
+	r.Rest() // release 0.5.0 went on with names for tokens
+	return m
 }
 
 // begin gives the header and the cipher of the file that has a salt.

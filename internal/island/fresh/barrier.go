@@ -32,6 +32,7 @@ type Barrier struct {
 	wary     bool
 
 	reminders []reminder
+	reminded  [][]string        // see TakeReminded
 	carrying  frontier.Frontier // see Carry
 	carried   frontier.Frontier // that, of all members
 

@@ -43,11 +43,38 @@ func (b *Barrier) reviewReminders(now time.Duration, last, v *view.View) {
 	}
 	for _, p := range b.accounts.others {
 		for _, m := range p.reminders {
-			if b.keepReminder(v, m); m.node == b.self && m.boot != v.Self.Boot || m.node == anyOf(v.Self.Site) {
+			b.keepReminder(v, m)
+			ofLastRun := m.node == b.self && m.boot != v.Self.Boot
+			if ofLastRun || m.node == anyOf(v.Self.Site) {
 				b.heed(m.lastEpoch)
+			}
+			if ofLastRun {
+				b.reminded = append(b.reminded, []string{m.host, m.standby})
 			}
 		}
 	}
+}
+
+// TakeReminded gives the host and the standby of each epoch in which an earlier run may have shown what it could not save.
+// Both are "" if the epoch is unknown.
+func (b *Barrier) TakeReminded() (leaders [][]string) {
+	leaders, b.reminded = b.reminded, nil
+	return leaders
+}
+
+// remindersToSave adds one for each member that would need it if this node crashed, and so did not see it leave.
+func (b *Barrier) remindersToSave() []reminder {
+	all := slices.Clip(b.reminders)
+	for _, m := range b.absent.view.Members {
+		if m.MayNotSave() && m.ID != b.self && !b.opening.Epoch.None() {
+			next := reminder{node: m.ID, boot: m.Boot}
+			if len(all) < maxEpochs {
+				next.lastEpoch = lastEpochOf(b.opening)
+			}
+			all = append(all, next)
+		}
+	}
+	return all
 }
 
 // leftUnsaved picks the nodes that v has lost, and whose disks may not name the followed epoch.
@@ -57,7 +84,7 @@ func (b *Barrier) leftUnsaved(now time.Duration, last, v *view.View) (unsaved []
 		if b.opening.Epoch.None() || v.Member(was.ID) != nil {
 			continue
 		}
-		if a := b.absent.byNode[was.ID]; !was.DiskOK || was.Health&view.Unsaved != 0 {
+		if a := b.absent.byNode[was.ID]; was.MayNotSave() {
 			unsaved = append(unsaved, reminder{node: was.ID, boot: was.Boot})
 		} else if dueAt := b.followedAt + MaxAge; a.leftAt < dueAt && now >= dueAt && a.backAt > max(b.followedAt, now-MaxAge) {
 			hasty = append(hasty, reminder{node: was.ID, boot: was.Boot})

@@ -26,7 +26,7 @@ func (b *Barrier) Company() []byte {
 	}
 	saved := wire.AppendList(nil, c.keepers, func(id string, to []byte) []byte { return wire.AppendBytes(to, id) })
 	saved = wire.AppendList(b.unmerged().Append(c.shared.Append(saved)), b.excuses.lastEpochs(b.opening), lastEpoch.append)
-	return wire.AppendList(saved, b.reminders, reminder.append)
+	return wire.AppendList(saved, b.remindersToSave(), reminder.append)
 }
 
 // ResumeCompany goes with Resume.

@@ -137,6 +137,8 @@ type Copy struct {
 	Hosted bool
 	// OutOfReach says that a link between sites cannot carry the feed, which is no fault of this node.
 	OutOfReach bool
+	// AwaitsDisk says that answers wait for a save, so that even a leaf must know if its disk is hung.
+	AwaitsDisk bool
 }
 
 // Step comes in each whole pass.
@@ -148,7 +150,7 @@ func (m *Monitor) Step(now time.Duration, v *view.View, c Copy) {
 	}
 	m.lost, m.steppedAt = min(m.lost, slowAfter+Late), now
 	// A node with no copy can at most stand by, for which only its disk is needed. Of a leaf's, only operators need to know.
-	matters := c.Whole || m.late == disk && !v.Self.Leaf || m.stall > deadAfter
+	matters := c.Whole || m.late == disk && (!v.Self.Leaf || c.AwaitsDisk || m.hung) || m.stall > deadAfter
 	if now < m.lateUntil && matters {
 		m.judge(now, v)
 	} else {

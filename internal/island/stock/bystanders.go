@@ -9,11 +9,9 @@ import (
 
 // A settlement need not wait for a bystander: a cache that had nothing of its own at an earlier one, and that the holder
 // has not seen as a keeper, host or standby since. Each take that the holder has granted since is with other nodes.
-// The holder keeps their names on its disk, and strikes one off there before it answers an epoch which that node leads.
+// The list lasts for one run. A disk could be an old one, from before a node on it stood by.
 type bystanders struct {
-	// Bystanders is sorted, and never changed in place.
-	Bystanders []string
-	struck     []string // the disk may still list them
+	listed []string // sorted
 
 	candidates []string // the members that a settlement would make bystanders
 	since      uint64   // one that is from this Holder.heard on
@@ -35,7 +33,7 @@ func (h *Holder) Observe(v *view.View, o *epoch.Opening, mayList bool) {
 	if v == h.view && o == h.followed {
 		return
 	}
-	if !mayList && len(h.Bystanders) == 0 {
+	if !mayList && len(h.listed) == 0 {
 		h.view, h.followed, h.candidates = nil, o, nil
 		return
 	}
@@ -44,13 +42,10 @@ func (h *Holder) Observe(v *view.View, o *epoch.Opening, mayList bool) {
 		m := v.Member(id)
 		return h.leads(id) || m != nil && !m.Cache
 	}
-	if slices.ContainsFunc(h.Bystanders, takesPart) {
-		h.struck = append(h.struck, slices.DeleteFunc(slices.Clone(h.Bystanders), func(id string) bool { return !takesPart(id) || slices.Contains(h.struck, id) })...)
-		h.Bystanders = slices.DeleteFunc(slices.Clone(h.Bystanders), takesPart)
-	}
+	h.listed = slices.DeleteFunc(h.listed, takesPart)
 	var candidates []string
 	for _, m := range v.Members {
-		if _, listed := slices.BinarySearch(h.Bystanders, m.ID); !listed && m.ID != h.Node && !takesPart(m.ID) {
+		if _, listed := slices.BinarySearch(h.listed, m.ID); !listed && m.ID != h.Node && !takesPart(m.ID) {
 			candidates = append(candidates, m.ID)
 		}
 	}
@@ -64,24 +59,18 @@ func (b *bystanders) leads(id string) bool {
 	return id == b.followed.Epoch.Host || id == b.followed.Standby
 }
 
-// AwaitsDisk reports whether a call of Saved is due.
-func (b *bystanders) AwaitsDisk() bool { return len(b.struck) > 0 }
-
-// Saved says that the disk has the present Bystanders.
-func (b *bystanders) Saved() { b.struck = nil }
-
 // mayAnswer reports whether no later settlement can go without the leaders of e.
 func (b *bystanders) mayAnswer(e epoch.Tag) bool {
-	return len(b.Bystanders)+len(b.struck) == 0 || b.followed != nil && b.followed.Epoch.Tag() == e && !slices.ContainsFunc(b.struck, b.leads)
+	return len(b.listed) == 0 || b.followed != nil && b.followed.Epoch.Tag() == e
 }
 
 // excused lists those that are absent.
 func (b *bystanders) excused() []string {
-	return slices.DeleteFunc(slices.Clone(b.Bystanders), func(id string) bool { return b.view.Member(id) != nil })
+	return slices.DeleteFunc(slices.Clone(b.listed), func(id string) bool { return b.view.Member(id) != nil })
 }
 
 func (b *bystanders) admit(heard uint64) {
 	if heard >= b.since && len(b.candidates) > 0 {
-		b.Bystanders, b.candidates = slices.Sorted(slices.Values(slices.Concat(b.Bystanders, b.candidates))), nil
+		b.listed, b.candidates = slices.Sorted(slices.Values(slices.Concat(b.listed, b.candidates))), nil
 	}
 }

@@ -67,6 +67,7 @@ type Advert struct {
 	Bid    Bid
 
 	folder    folder
+	age       age
 	searching bool          // see search.go
 	slowJoin  time.Duration // see View
 	failures  byte          // counts the links that it has lost and not closed on purpose
@@ -159,7 +160,7 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendBytes(b, a.PartsFrom)
 	b = wire.AppendBool(append(b, byte(a.Health), byte(a.Bid)), a.Pinned)
 	b = a.folder.append(wire.AppendInt(wire.AppendInt(b, a.ClockError), a.HistoryAge.Milliseconds()))
-	b = wire.AppendBytes(wire.AppendBytes(b, a.Notice), a.Account)
+	b = wire.AppendBytes(wire.AppendBytes(a.age.append(b), a.Notice), a.Account)
 	b = wire.AppendList(a.Room.append(b), a.Addresses, appendAddress)
 	b = wire.AppendList(b, a.DeadPaths, func(site string, b []byte) []byte { return wire.AppendBytes(b, site) })
 	if b = wire.AppendList(b, a.Links, appendLink); a.NewLosers || a.verdict.id != "" { // both are rare, so other adverts are spared the bytes
@@ -183,6 +184,7 @@ func decodeAdvert(data []byte, held *Advert) (*Advert, error) {
 	a.PartsFrom = r.Text()
 	a.Health, a.Bid, a.Pinned = Health(r.Byte()), Bid(r.Byte()), r.Bool()
 	a.ClockError, a.HistoryAge, a.folder = r.Int(), time.Duration(r.Int())*time.Millisecond, readFolder(r)
+	a.age = readAge(r)
 	if notice := r.Bytes(); len(notice) > 0 {
 		a.Notice = notice
 	}

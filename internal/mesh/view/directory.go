@@ -29,6 +29,7 @@ type node struct {
 	folders   []folder // sorted by ID
 
 	member    bool
+	lastAge   lastAge
 	strayedAt time.Duration // when its advert arrived, or it left the view
 	unsent    bool          // its advert is news to the neighbours
 	unseat    bool          // its advert has unseated another boot's

@@ -107,6 +107,7 @@ func (m *Mesh) noteDrop(now time.Duration, nb *neighbour) {
 func (m *Mesh) noteAbsences(now time.Duration, v *View) {
 	for _, n := range m.met {
 		if n.member {
+			m.noteAge(n, v.bySlot[n.slot])
 			continue
 		}
 		if old := m.view; old != nil && int(n.slot) < len(old.bySlot) && old.bySlot[n.slot] != nil {

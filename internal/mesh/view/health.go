@@ -8,7 +8,7 @@ const (
 	Slow    Health = 1 << iota // it is, or has lately been, much later than its neighbours
 	Lagging                    // its copy is too far behind to answer a read
 	Hung                       // its disk is not OK only because of a write that may yet end
-	Unsaved                    // its disk has stalled, alone or not, and does not name the epoch that it follows; see fresh/reminders.go
+	Unsaved                    // its disk has stalled, alone or not, and does not name the epoch that it follows, or all that it shows; see fresh/reminders.go
 )
 
 // Slow reports whether the node should leave its duties to others of its site.
@@ -27,3 +27,6 @@ func (m *Mesh) AnnounceHealth(h Health) {
 		m.own.changedUrgently()
 	}
 }
+
+// MayNotSave reports whether the node's next run may not know what this one has followed and shown.
+func (a *Advert) MayNotSave() bool { return !a.DiskOK || a.Health&Unsaved != 0 }

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -27,6 +26,10 @@ type Desk struct {
 	rowLogs map[string]*rowLog // of the callers that use collections over a thin link
 	due     []*caller          // have results to send
 	msg     []byte
+
+	held      []heldRead // oldest first
+	heldBytes int
+	loan      store.Loan
 }
 
 // A caller is a peer that has sent jobs in this link session.
@@ -34,6 +37,7 @@ type caller struct {
 	desk      *Desk
 	gone      bool // its link has
 	peer      string
+	mate      bool // it is of this node's site
 	told      position
 	leads     store.Leads
 	results   []byte
@@ -67,7 +71,7 @@ func (d *Desk) onJobs(now time.Duration, peer string, r *wire.Reader, packed boo
 	if r, err = c.unpacker.open(r, packed); err != nil {
 		return 0, err
 	}
-	if c.thin != packed {
+	if c.mate = c.mate || d.front.IsMate != nil && d.front.IsMate(peer); c.thin != packed {
 		d.send(c)
 		c.thin = packed
 	}
@@ -98,46 +102,64 @@ func (d *Desk) onJobs(now time.Duration, peer string, r *wire.Reader, packed boo
 }
 
 func (c *caller) reply(now time.Duration, j *job, res *result) {
-	d, id := c.desk, j.id
+	d := c.desk
 	if c.gone {
 		return
 	}
 	if j.ops == nil && d.front.Links.Queued(c.peer, link.Write) > maxReplyBytes {
 		*res = refusedAs(refusal.LinkFull)
 	}
-	if j.under != nil && j.under != c.under { // a message has one
-		d.send(c)
-		c.under = j.under
+	if res.spared, res.answer = j.spared, j.answer; d.holdBack(now, j, res) {
+		return
 	}
 	var by time.Duration
 	if j.ops != nil && c.readAt > j.arrived {
 		by = now + min((now-j.arrived)/4, longestLinger)
 	}
-	if c.sendBy = min(c.sendBy, by); len(c.results) == 0 {
-		d.due, c.sendBy = append(d.due, c), by
-	}
+	c.makeRoom(j.under, by)
 	if j.ops != nil && res.Fate == order.Saved {
 		c.results = d.front.appendShown(c.results, j.keys, startShownResult)
 	}
 	before := len(c.results)
-	if res.spared, res.answer = j.spared, j.answer; c.thin && j.ops != nil {
+	if c.thin && j.ops != nil {
 		res.readings = res.readings.withoutValues(j.ops)
 	}
-	if c.results = appendResult(c.results, id, res); len(c.results)-before > link.MaxMessage*3/4 {
-		c.results = appendResult(c.results[:before], id, new(tooLargeToTell(id, j)))
-	}
+	c.results = appendFitting(c.results, j, res)
 	if log := d.rowLogs[c.peer]; log != nil {
 		log.answered(j, len(c.results)-before)
 	}
-	if len(c.results) >= messageBytes {
-		d.send(c)
+	c.sendIfFull()
+}
+
+// makeRoom comes before a result that must be sent by a time.
+func (c *caller) makeRoom(under *record.Floor, by time.Duration) {
+	if under != nil && under != c.under { // a message has one
+		c.desk.send(c)
+		c.under = under
 	}
+	if c.sendBy = min(c.sendBy, by); len(c.results) == 0 {
+		c.desk.due, c.sendBy = append(c.desk.due, c), by
+	}
+}
+
+func (c *caller) sendIfFull() {
+	if len(c.results) >= messageBytes {
+		c.desk.send(c)
+	}
+}
+
+// appendFitting appends a result, or says that it is too large.
+func appendFitting(b []byte, j *job, res *result) []byte {
+	if whole := appendResult(b, j.id, res); len(whole)-len(b) <= link.MaxMessage*3/4 {
+		return whole
+	}
+	return appendResult(b, j.id, new(tooLargeToTell(j.id, j)))
 }
 
 // Flush sends the results so far, and returns when it must send those that it has kept back.
 func (d *Desk) Flush(now time.Duration) (next time.Duration) {
 	d.front.stepAllowance(now)
-	next = math.MaxInt64
+	next = d.release(now)
 	d.due = slices.DeleteFunc(d.due, func(c *caller) bool {
 		if c.thin && now < c.flushAt && len(c.results) > 0 {
 			next = min(next, c.flushAt)
@@ -168,9 +190,10 @@ func (d *Desk) send(c *caller) {
 		return
 	}
 	f := d.front
-	now := position{f.Held(), f.Seen(), f.Listed(), f.Direct(), c.told.fallback, c.under}
+	now := position{f.Held(), f.Seen(), f.Listed(), f.Direct(), false, c.told.fallback, c.under}
+	now.offsite = c.waitsForOutposts() && f.Requester.SentOrAwaited(now.seen)
 	msg := wire.AppendBool(append(d.msg, wire.KindResults), f.Barrier.Following().Partial != nil)
-	msg = appendChange(wire.AppendBool(msg, now.lasting), c.told.held, now.held)
+	msg = appendChange(wire.AppendBool(wire.AppendBool(msg, now.lasting), now.offsite), c.told.held, now.held)
 	differs := !slices.Equal(now.held, now.seen)
 	if msg = wire.AppendBool(msg, differs); differs {
 		msg = appendChange(msg, c.told.seen, now.seen)

@@ -52,6 +52,7 @@ type Config struct {
 	Recent    iter.Seq[record.Batch]                           // likewise
 	Paused    func(peer string) bool                           // likewise
 	TellBelow func(msg []byte)                                 // the keepers that get the feed through this node
+	IsMate    func(peer string) bool                           // of this site. It may be nil
 	NoteShown func(key []byte, records frontier.Frontier)      // see shown_rows.go
 }
 
@@ -395,7 +396,7 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 		f.end(now, j, refusedAs(refusal.NoProof))
 	case j.query != nil && j.query.Listing == store.Changes && f.Trails(now): // to hold it would keep watchers from knowing
 		f.end(now, j, refusedAs(refusal.Behind))
-	case f.source.Node == "" || blocked || j.ops == nil && (f.pullIsOpen(now, j) || !f.mayAsk(now)):
+	case f.source.Node == "" || blocked || f.awaitsDisk(now) || j.ops == nil && (f.pullIsOpen(now, j) || !f.mayAsk(now)):
 		return false
 	case f.mayGoBack(now, j):
 		return f.awaitLenders(now, j)

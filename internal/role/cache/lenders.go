@@ -19,8 +19,9 @@ import (
 const anyLender = ""
 
 type lenders struct {
-	// Lent reports whether the node's disk names a lender and the followed epoch, or never will. If nil, none need be.
-	Lent func(lender string) bool
+	// Lent reports whether the node's disk names a lender and the followed epoch, or others would remember for it.
+	// Unless offsite, the disk must name no outposts. If Lent is nil, nothing need be named.
+	Lent func(lender string, offsite bool) bool
 	// LeadsSaved is the same for all that FarLeads has counted.
 	LeadsSaved func() bool
 	farLeads   uint64
@@ -31,6 +32,7 @@ type lenders struct {
 	newsAt   time.Duration     // when that had last grown, or results were waiting
 
 	used     []string // since the last ForgetLenders
+	unsent   bool     // since then, it may have shown what no other site has
 	withheld []withheld
 	stopped  bool // the node's own apps get no more answers
 
@@ -44,15 +46,16 @@ type withheld struct {
 	from   *keeper
 	body   []byte
 	packed bool
+	cameAt time.Duration
 }
 
 // lender reads the start of a message of results.
-func (w withheld) lender() string {
+func (w withheld) lender() (_ string, offsite bool) {
 	r := wire.NewReader(w.body)
 	if partial, lasting := r.Bool(), r.Bool(); partial || !lasting {
-		return anyLender
+		return anyLender, false
 	}
-	return w.from.id
+	return w.from.id, r.Bool()
 }
 
 func (l *lenders) use(lender string) {
@@ -63,12 +66,14 @@ func (l *lenders) use(lender string) {
 
 // mayShow reports whether the results in a message could be shown now.
 func (l *lenders) mayShow(w withheld) bool {
-	w.from.lender = w.lender()
+	lender, offsite := w.lender()
+	w.from.lender = lender
 	if l.stopped || len(l.used)+len(l.withheld) == 0 && l.Bequeathed != nil && w.within(l.Bequeathed()) {
 		return true
 	}
-	l.use(w.from.lender)
-	return l.Lent == nil || l.Lent(w.from.lender)
+	l.use(lender)
+	l.unsent = l.unsent || !offsite
+	return l.Lent == nil || l.Lent(lender, offsite)
 }
 
 // within reports whether the results come from a copy that has only those records. No earlier message may be waiting.
@@ -81,11 +86,15 @@ func (w withheld) within(records frontier.Frontier) bool {
 // Lenders lists those that the disk must name, and gives a copy.
 func (f *Front) Lenders() []string { return slices.Clone(f.used) }
 
+// ShowsUnsent reports whether the disk must name no outposts.
+func (f *Front) ShowsUnsent() bool { return f.unsent }
+
 // ForgetLenders keeps only those in use that have lately had news. The caller must save Shown with that.
 func (f *Front) ForgetLenders(now time.Duration) {
 	if seen := *f.seen.Load(); f.Withholds() || !slices.Equal(seen, f.lastSeen) {
 		f.lastSeen, f.newsAt = seen, now
 	}
+	f.unsent = f.unsent && (!f.keeper.offsite || f.Withholds())
 	f.used = slices.DeleteFunc(f.used, func(lender string) bool {
 		inUse := f.Remote() && lender == f.keeper.lender && (lender == anyLender || now-f.newsAt < fresh.MaxAge)
 		return !inUse && !f.Withholds()
@@ -97,6 +106,11 @@ func (f *Front) Stop() { f.used, f.stopped = nil, true }
 
 // Withholds reports whether results wait for the disk.
 func (f *Front) Withholds() bool { return len(f.withheld) > 0 }
+
+// awaitsDisk reports whether results have waited so long that further jobs should stay here, where they can still be refused.
+func (f *Front) awaitsDisk(now time.Duration) bool {
+	return f.Withholds() && now-f.withheld[0].cameAt >= floorWait
+}
 
 // ShowWithheld handles the results that need wait no longer. If it cannot read some, it names their sender.
 func (f *Front) ShowWithheld(now time.Duration) (peer string, err error) {

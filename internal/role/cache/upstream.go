@@ -61,6 +61,7 @@ type position struct {
 	// lasting says that held is the node's own copy, so that it will never serve from less.
 	// A node that passes jobs on tells what its source holds, and may lose that source.
 	lasting  bool
+	offsite  bool              // another site has all that the results show; see offsite.go
 	fallback frontier.Frontier // unless lasting: its Front.fallback, and what it has given
 	under    *record.Floor     // nil until one is told
 }
@@ -209,7 +210,7 @@ func (f *Front) onResults(now time.Duration, peer string, r *wire.Reader, packed
 	if err != nil {
 		return err
 	}
-	w := withheld{k, r.Rest(), packed}
+	w := withheld{k, r.Rest(), packed, now}
 	if f.mayShow(w) && !f.Withholds() {
 		if err := f.showResults(now, k, r.Reset(w.body), packed); err != errUnsavedLead {
 			return err
@@ -222,7 +223,7 @@ func (f *Front) onResults(now time.Duration, peer string, r *wire.Reader, packed
 
 // next reads how a keeper's position has changed.
 func (p position) next(r *wire.Reader) position {
-	if p.lasting, p.held = r.Bool(), readChange(r, p.held); r.Bool() {
+	if p.lasting, p.offsite, p.held = r.Bool(), r.Bool(), readChange(r, p.held); r.Bool() {
 		p.seen = readChange(r, p.seen)
 	} else {
 		p.seen = p.held

@@ -21,7 +21,11 @@ func (n *Node) OpenCarried() *carry.Incoming {
 	if !n.whole() {
 		has = n.barrier.HostHolds()
 	}
-	return carry.NewIncoming(carry.Intake{Secret: n.cfg.Secret, OldSecret: n.cfg.OldSecret, Reads: n.cfg.release().Reads, Has: has, Adder: n.replica.Adder})
+	old := n.cfg.OldSecret
+	if len(old) == 0 {
+		old = n.cfg.ChosenSecret
+	}
+	return carry.NewIncoming(carry.Intake{Secret: n.cfg.Secret, OldSecret: old, Reads: n.cfg.release().Reads, Has: has, Adder: n.replica.Adder})
 }
 
 // CarryIn merges a file whose End has succeeded. This node takes it in as a parcel, and the others then fetch it from here.

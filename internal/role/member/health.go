@@ -20,7 +20,7 @@ func (n *Node) stepHealth(now time.Duration) view.Standing {
 	lag, ok := n.lease.Lag(now, grace)
 	ok = ok && now-lag > n.lastAlone
 	n.health.Step(now, n.view, health.Copy{Whole: n.whole(), Lag: lag, Cut: !ok || !n.whole(), Hosted: n.elector.Open() && now-n.followedAt > grace,
-		OutOfReach: n.feed.OutOfReach() && n.route.thin})
+		OutOfReach: n.feed.OutOfReach() && n.route.thin, AwaitsDisk: n.front.Withholds()})
 	n.mesh.AnnounceHealth(n.ownHealth())
 
 	_, hosting := n.duty.(*order.Host)
@@ -37,7 +37,7 @@ func (n *Node) ownHealth() view.Health {
 	if !n.whole() {
 		h &^= view.Lagging
 	}
-	if n.health.DiskStalled() && !n.epochSaved() {
+	if n.health.DiskStalled() && !n.epochSaved() || n.lenders.unsaved || n.health.Slow() && n.health.DiskWasLate() {
 		h |= view.Unsaved
 	}
 	return h

@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
+	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/view"
 )
 
@@ -16,22 +17,35 @@ type lenders struct {
 	savingLeads, savedLeads uint64            // the same for Front.FarLeads
 	bequeathed              frontier.Frontier // by the last meta that is known to be saved
 	startedAt               time.Duration
+	// unsaved keeps a bad disk in the node's advert, until it has saved all that was shown meanwhile.
+	unsaved bool
+	// unheardAt is when a node was last absent, or this one did not advertise a bad disk.
+	unheardAt time.Duration
 }
 
 // loans says whom a run's successor must meet: its epoch's host or standby, all the lenders, or all the outposts.
-// Those stand in for a host's site that has lost its keepers. They have what it has confirmed, though perhaps not all that it has shown.
+// Those stand in for a host's site that has lost its keepers. A node names them only while they have all that it shows.
 type loans struct{ lenders, outposts, leaders []string }
 
-// lent is Front.Lent. A node whose disk has failed or stalled goes on serving.
-func (n *Node) lent(lender string) bool {
+// lent is Front.Lent.
+func (n *Node) lent(lender string, offsite bool) bool {
 	l := n.savedLenders()
-	named := slices.Contains(l.saved.lenders, lender) && (len(l.saved.outposts) == 0 || slices.Equal(l.saved.outposts, n.offsite.awaited))
-	return named && (n.epochSaved() || n.elector.Following().Epoch.None()) || n.cannotSave()
+	holds := func(outposts []string) bool {
+		return len(outposts) == 0 || offsite && slices.Equal(outposts, n.offsite.awaited)
+	}
+	named := slices.Contains(l.saved.lenders, lender) && holds(l.saved.outposts) && holds(l.saving.outposts)
+	return named && (n.epochSaved() || n.elector.Following().Epoch.None()) || n.witnessed()
 }
 
 // leadsSaved is Front.LeadsSaved.
 func (n *Node) leadsSaved() bool {
-	return n.savedLenders().savedLeads == n.front.FarLeads() || n.cannotSave()
+	return n.savedLenders().savedLeads == n.front.FarLeads() || n.witnessed()
+}
+
+// witnessed reports whether the node may show what it cannot save. Every keeper has then heard of
+// its disk, and would remind its next run of this epoch; see fresh/reminders.go.
+func (n *Node) witnessed() bool {
+	return n.cannotSave() && n.view.Absent == 0 && n.steppedAt-n.lenders.unheardAt >= fresh.MaxAge
 }
 
 // bequeathed is Front.Bequeathed. A crash leaves either the last meta or one that is being saved.
@@ -51,8 +65,22 @@ func (n *Node) savedLenders() *lenders {
 
 // hasNewLender reports whether meta must be saved at once.
 func (n *Node) hasNewLender() bool {
-	saving := n.lenders.saving
-	return n.front.Withholds() && !(n.lenders.savingLeads == n.front.FarLeads() && slices.Equal(n.front.Lenders(), saving.lenders) && slices.Equal(n.offsite.awaited, saving.outposts))
+	l := &n.lenders
+	return (n.front.Withholds() || l.unsaved) &&
+		!(l.savingLeads == n.front.FarLeads() && slices.Equal(n.front.Lenders(), l.saving.lenders) && slices.Equal(n.standIns(), l.saving.outposts))
+}
+
+// standIns are the outposts that the disk should name.
+func (n *Node) standIns() []string {
+	if n.front.ShowsUnsent() {
+		return nil
+	}
+	return n.offsite.awaited
+}
+
+func (n *Node) isMate(peer string) bool {
+	m := n.view.Member(peer)
+	return m != nil && m.Site == n.cfg.Site
 }
 
 // appendLoans encodes them for the next meta.
@@ -61,7 +89,7 @@ func (n *Node) appendLoans(b []byte) []byte {
 	all := l.unmet
 	if l.saving = (loans{lenders: n.front.Lenders()}); len(l.saving.lenders) > 0 {
 		o := n.elector.Following()
-		l.saving.outposts, l.saving.leaders = n.offsite.awaited, []string{o.Epoch.Host, o.Standby}
+		l.saving.outposts, l.saving.leaders = n.standIns(), []string{o.Epoch.Host, o.Standby}
 		all = withLoans(all, l.saving)
 	}
 	l.saved.lenders = slices.DeleteFunc(slices.Clone(l.saved.lenders), func(id string) bool { return !slices.Contains(l.saving.lenders, id) })
@@ -99,10 +127,40 @@ func (n *Node) hasMet(l loans) bool {
 	return slices.ContainsFunc(l.leaders, n.barrier.Met) || allKeep(l.lenders) || allKeep(l.outposts)
 }
 
+// hasForgotten reports whether none of those whom the node must meet is expected back.
+func (n *Node) hasForgotten(l loans) bool {
+	known := n.mesh.Known()
+	return n.view.Absent == 0 || !slices.ContainsFunc(l.leaders, func(id string) bool { return id == "" || slices.Contains(known, id) })
+}
+
 func (n *Node) stepLenders(now time.Duration) {
 	l := &n.lenders
+	for _, leaders := range n.barrier.TakeReminded() {
+		l.unmet = withLoans(l.unmet, loans{leaders: leaders})
+	}
 	l.unmet = slices.DeleteFunc(l.unmet, n.hasMet)
+	if len(l.unmet) > 0 && n.settledAt(now) {
+		l.unmet = slices.DeleteFunc(l.unmet, n.hasForgotten)
+	}
 	n.front.SetUnmet(now, l.startedAt, len(l.unmet) > 0)
+	n.noteUnsaved(now)
 	peer, err := n.front.ShowWithheld(now)
 	n.closeIfUnreadable(now, peer, err)
+}
+
+// settledAt reports whether the node knows all that the members of its island hold.
+func (n *Node) settledAt(now time.Duration) bool {
+	return n.elector.Open() && now-n.followedAt >= steadyEpoch && n.barrier.Passable(now) && n.elector.Following().Partial == nil
+}
+
+func (n *Node) noteUnsaved(now time.Duration) {
+	l := &n.lenders
+	if n.cannotSave() {
+		l.unsaved = l.unsaved || n.view.Self.MayNotSave() && len(n.front.Lenders()) > 0
+	} else if n.replica.MetaSaved() && !n.hasNewLender() {
+		l.unsaved = false
+	}
+	if n.view.Absent > 0 || !n.view.Self.MayNotSave() {
+		l.unheardAt = now
+	}
 }

@@ -53,8 +53,7 @@ type meta struct {
 	returns   []byte            // see encodeReturns
 	lost      frontier.Frontier // see fresh.Barrier.Lost
 
-	bystanders []string          // see stock.Holder
-	handedOn   frontier.Frontier // see present.Position
+	handedOn frontier.Frontier // see present.Position
 
 	ran        time.Duration // in all its runs
 	milestones []milestone
@@ -74,7 +73,7 @@ func (m meta) encode() []byte {
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
 	b = cmp.Or(m.users, new(users.Table)).Append(wire.AppendBytes(b, []byte(m.level)))
-	stocks := len(m.bystanders)+len(m.handedOn) > 0
+	stocks := len(m.handedOn) > 0
 	clocks := m.lead.lostTo != 0 || len(m.settings) > 0 || stocks
 	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 || clocks {
 		b = m.upgrade.Append(b)
@@ -83,7 +82,7 @@ func (m meta) encode() []byte {
 		b = wire.AppendList(m.lead.append(b), m.settings, fresh.Reading.Append)
 	}
 	if stocks {
-		b = wire.AppendList(m.handedOn.Append(b), m.bystanders, func(id string, b []byte) []byte { return wire.AppendBytes(b, id) })
+		b = m.handedOn.Append(b)
 	}
 	return b
 }
@@ -143,10 +142,8 @@ func parseMeta(data []byte) (meta, error) {
 		m.settings = wire.ReadList(r, fresh.ReadReading)
 	}
 	if version > 7 && r.Len() > 0 {
-		m.handedOn, m.bystanders = frontier.Read(r), wire.ReadList(r, (*wire.Reader).Text)
-	}
-	if version > 7 && r.Len() > 0 {
-		r.Rest() // release 0.5.0 drew names for the tokens of a chosen secret
+		m.handedOn = frontier.Read(r)
+		r.Rest() // release 0.5.0 went on with a holder's bystanders, and names for tokens
 	}
 	if err := r.Done(); err != nil {
 		return meta{}, fmt.Errorf("the node's saved state: %w", err)
@@ -161,7 +158,7 @@ func (n *Node) metaOfCopy(data []byte) []byte {
 	if err != nil || len(m.peers) == 0 || data[0] != metaVersion {
 		return data
 	}
-	m.peers, m.bystanders = view.PeersOfCopy(m.peers, n.cfg.ID, n.rand.Uint64()), nil
+	m.peers = view.PeersOfCopy(m.peers, n.cfg.ID, n.rand.Uint64())
 	return m.encode()
 }
 
@@ -185,7 +182,7 @@ func (n *Node) resumeClock(now time.Duration) {
 	n.clock.Resume(now, n.meta.clock, n.env.Boot)
 	n.expiry.droppedClock = droppedClock{resumed: n.meta.lead, settings: n.meta.clock.AddTo(n.meta.settings)}
 	n.meta.noteUpgrade(n.replica)
-	n.ageing = ageing{startedAt: now - n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
+	n.ageing = ageing{startedAt: now - n.meta.ran, ranBefore: n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
 }
 
 // notePlace counts a move, which tells a copied folder from its original. The next save keeps it.
@@ -201,6 +198,7 @@ func (n *Node) notePlace() {
 		m.addresses = here
 	}
 	n.mesh.SetMoves(n.meta.moves)
+	n.mesh.AnnounceAge(n.meta.ran, n.meta.ran)
 }
 
 // MeshID marks the folders of a secret's mesh. A change of secret keeps it.
@@ -224,6 +222,9 @@ func FoundAs(release level.Release, fs disk.FS, id string, meshSecret []byte) er
 
 // saveMeta saves a new standing, epoch or clock at once, as it does a host's or standby's new peers, and the rest now and then.
 func (n *Node) saveMeta(now time.Duration) {
+	if n.replica.MetaSaved() {
+		n.mesh.AnnounceAge(n.ageing.ranBefore, n.meta.ran)
+	}
 	m := n.meta
 	m.Record = n.savedStanding()
 	if e := n.elector.Following().Epoch; !e.None() {
@@ -237,7 +238,6 @@ func (n *Node) saveMeta(now time.Duration) {
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
 	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
 	changed = changed || n.levels.presses() || n.hasNewLender()
-	m.bystanders, changed = n.holder.Bystanders, changed || n.holder.InUse() && n.holder.AwaitsDisk() && !slices.Equal(n.holder.Bystanders, n.meta.bystanders)
 	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
 	if !changed && now < n.metaCheckAt && !n.wallWatch.hasNews(n.view) {
 		return
@@ -260,7 +260,6 @@ func (n *Node) saveMeta(now time.Duration) {
 	if n.view.Absent == 0 && n.elector.Open() && now-n.followedAt >= steadyEpoch {
 		m.handedOn = nil
 	}
-	changed = changed || n.holder.InUse() && !slices.Equal(m.bystanders, n.meta.bystanders)
 	m.settings = n.expiry.droppedClock.settings
 	changed = changed || (m.Joined || ahead) && !slices.Equal(m.debt, n.meta.debt) ||
 		!slices.Equal(m.bequest.Records, n.meta.bequest.Records) || !slices.Equal(m.returns, n.meta.returns)

@@ -51,6 +51,7 @@ type Config struct {
 	Role             cache.Role
 	Secret           []byte
 	OldSecret        []byte // also accepted, while the mesh changes its secret
+	ChosenSecret     []byte // an old one that could be guessed, so it only opens carried files
 	Addresses, Seeds []netip.AddrPort
 	HistoryAge       time.Duration // past which this node, as host, removes history; 0 for never
 	Capacity         int64         // the largest store that a start may load; 0 for any
@@ -249,12 +250,11 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
 		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock, Way: func() int64 { return n.clock.Way() }, Trails: n.trails,
-		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, NoteShown: n.addShownRows})
+		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, IsMate: n.isMate, NoteShown: n.addShownRows})
 	n.front.Lent, n.front.LeadsSaved, n.front.Bequeathed, n.lenders.startedAt = n.lent, n.leadsSaved, n.bequeathed, now
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
 	n.holder = stock.Holder{Node: n.cfg.ID, Boot: n.boot, SendUp: n.sendUp, HasStock: func() bool { return n.replica.Store().HasStock() }}
-	n.holder.Bystanders = n.meta.bystanders
 	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}
 	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role, StartedAt: now}, inFeed: n.whole() || n.cfg.Role == cache.RoleKeeper}
 }

@@ -128,7 +128,7 @@ func (n *Node) onOffsite(msg []byte) error {
 	}
 	n.requester.Offsite(records)
 	for peer := range n.feed.Neighbours {
-		if m := n.view.Member(peer); peer != n.route.parent && m != nil && m.Site == n.cfg.Site && msg[1] > 0 {
+		if peer != n.route.parent && n.isMate(peer) && msg[1] > 0 {
 			n.links.Send(peer, link.Control, slices.Concat([]byte{msg[0], msg[1] - 1}, msg[2:]))
 		}
 	}

@@ -33,17 +33,8 @@ func (n *Node) Intact() (mark uint64, ok bool) { return n.lease.Intact() }
 // Gate says which keys may not be read from Store, fresh as it is. Call it after Fresh and Intact.
 func (n *Node) Gate() *fresh.Gate { return n.lease.Gate() }
 
-// proofWait is about the longest that a proof takes, besides the round trip to the host.
-const proofWait = 150 * time.Millisecond
-
-// CatchUp is that of cache.Front, for a command that may take so long. Only the loop may call it.
-// If the host is too far for that, every such command would be refused. The way there then counts as half of the round trip.
-func (n *Node) CatchUp(at, within time.Duration, done func()) {
-	if within < n.route.roundTrip+proofWait && within < fresh.MaxAge {
-		at -= n.route.roundTrip / 2
-	}
-	n.front.CatchUp(at, done)
-}
+// CatchUp is that of cache.Front. Only the loop may call it.
+func (n *Node) CatchUp(at time.Duration, done func()) { n.front.CatchUp(at, done) }
 
 func (n *Node) showing(records frontier.Frontier, atOnce bool) {
 	n.lease.Showing(n.barrier, n.replica.Held(), records, atOnce)

@@ -111,10 +111,7 @@ func (n *Node) stepReturns(now time.Duration) {
 	if inherited := n.front.Inherited().Records; len(inherited) > 0 { // its site may have counted a tail that no host saved
 		n.front.Disclaim(inherited.Minus(n.barrier.Void()))
 	}
-	if len(n.front.Inherited().Records) == 0 || !steady || !n.barrier.Passable(now) {
-		return
-	}
-	if n.view.Absent == 0 && n.elector.Following().Partial == nil {
+	if len(n.front.Inherited().Records) > 0 && n.view.Absent == 0 && n.settledAt(now) {
 		n.front.Disclaim(n.inReach())
 	}
 }

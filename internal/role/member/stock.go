@@ -20,9 +20,6 @@ func (n *Node) stepStock(now time.Duration) (next time.Duration) {
 	if n.holder.HasCandidates() && n.view.Absent == 0 && n.whole() && n.hasMerged() && !n.holder.HasStock() {
 		n.holder.SeeNoStock()
 	}
-	if n.holder.AwaitsDisk() && n.replica.MetaSaved() && slices.Equal(n.meta.bystanders, n.holder.Bystanders) {
-		n.holder.Saved()
-	}
 	if n.elector.Open() {
 		n.holder.Settle(now, n.view.Absent)
 	}

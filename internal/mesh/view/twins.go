@@ -30,6 +30,8 @@ const (
 	// floodLife is how long a flood is remembered, so that it is passed on once.
 	floodLife = 10 * time.Second
 	maxParked = 64
+	// lastAdverts is more than a twin issues between the start of a duel and its exit.
+	lastAdverts = 100
 )
 
 // The steps of a duel. Only the greater boot judges, so two claims that change meanwhile cannot both lose.
@@ -51,16 +53,17 @@ type duelMessage struct {
 	claim link.Claim
 	site  string
 	leads []netip.AddrPort // for stepLeave
+	seq   uint64           // for stepAsk: that of the other island's advert
 }
 
 func (d duelMessage) encode() []byte {
 	b := wire.AppendUint(wire.AppendFixed([]byte{kindDuel}, d.flood.boot), d.flood.count)
 	b = d.claim.Append(wire.AppendFixed(wire.AppendBytes(append(b, d.step), d.id), d.rival))
-	return wire.AppendList(wire.AppendBytes(b, d.site), d.leads, appendAddress)
+	return wire.AppendUint(wire.AppendList(wire.AppendBytes(b, d.site), d.leads, appendAddress), d.seq)
 }
 
 func readDuel(r *wire.Reader) duelMessage {
-	return duelMessage{floodID{r.Fixed(), r.Uint()}, r.Byte(), r.Text(), r.Fixed(), link.ReadClaim(r), r.Text(), readAddresses(r)}
+	return duelMessage{floodID{r.Fixed(), r.Uint()}, r.Byte(), r.Text(), r.Fixed(), link.ReadClaim(r), r.Text(), readAddresses(r), r.Uint()}
 }
 
 // twins is the state of the search for them.
@@ -145,7 +148,7 @@ func (m *Mesh) compareBoots(now time.Duration, from *neighbour, theirs []version
 	for i, v := range theirs {
 		if a := m.view.Member(v.node.id); a != nil && v.node != m.self && uint16(a.Boot) != binary.LittleEndian.Uint16(boots[2*i:]) {
 			s.members = append(s.members, a)
-			m.say(now, duelMessage{step: stepAsk, id: a.ID})
+			m.say(now, duelMessage{step: stepAsk, id: a.ID, seq: v.seq})
 		}
 	}
 	if len(s.members) > 0 {
@@ -245,6 +248,9 @@ func (m *Mesh) hearDuel(now time.Duration, from *neighbour, d duelMessage) {
 		return
 	}
 	m.spread(now, from, d)
+	if d.step == stepAsk && d.id == m.self.id && d.seq >= m.own.next.Seq { // or a dead twin's advert would unseat this one as the link opens
+		m.own.numberPast(d.seq + lastAdverts)
+	}
 	own := m.claim(now)
 	answer := duelMessage{step: stepClaim, id: d.id, rival: d.claim.Boot}
 	switch named := d.rival == own.Boot; {

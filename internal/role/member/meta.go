@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -30,8 +31,8 @@ const (
 	metaVersion = 8
 	// lastOfFormat4 is the last version that went with a horizon by time.
 	lastOfFormat4 = 2
-	// noTokenNames is in the place of the names that release 0.5.0 drew for the tokens of a chosen secret. Nothing followed those.
-	noTokenNames = 0
+	// noOldLists is in the place of a holder's bystanders and the names for tokens, with which release 0.5.0 ended. It never wrote both empty.
+	noOldLists = "\x00\x00"
 	// A new peer is saved within saveGap. The clock is checked against the wall
 	// that often, and saved every fresh.SaveEvery even if they agree.
 	saveGap = time.Second
@@ -55,9 +56,8 @@ type meta struct {
 	returns   []byte            // see encodeReturns
 	lost      frontier.Frontier // see fresh.Barrier.Lost
 
-	bystanders []string          // see stock.Holder
-	handedOn   frontier.Frontier // see present.Position
-	unmet      []string          // see reclaim.Contacts
+	handedOn frontier.Frontier // see present.Position
+	unmet    []string          // see reclaim.Contacts
 
 	ran        time.Duration // in all its runs
 	milestones []milestone
@@ -77,7 +77,7 @@ func (m meta) encode() []byte {
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
 	b = cmp.Or(m.users, new(users.Table)).Append(wire.AppendBytes(b, []byte(m.level)))
-	stocks := len(m.bystanders)+len(m.handedOn)+len(m.unmet) > 0
+	stocks := len(m.handedOn)+len(m.unmet) > 0
 	clocks := m.lead.lostTo != 0 || len(m.settings) > 0 || stocks
 	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 || clocks {
 		b = m.upgrade.Append(b)
@@ -86,10 +86,10 @@ func (m meta) encode() []byte {
 		b = wire.AppendList(m.lead.append(b), m.settings, fresh.Reading.Append)
 	}
 	if stocks {
-		b = wire.AppendList(m.handedOn.Append(b), m.bystanders, func(id string, b []byte) []byte { return wire.AppendBytes(b, id) })
+		b = m.handedOn.Append(b)
 	}
 	if len(m.unmet) > 0 {
-		b = wire.AppendTexts(append(b, noTokenNames), m.unmet)
+		b = wire.AppendTexts(append(b, noOldLists...), m.unmet)
 	}
 	return b
 }
@@ -149,13 +149,10 @@ func parseMeta(data []byte) (meta, error) {
 		m.settings = wire.ReadList(r, fresh.ReadReading)
 	}
 	if version > 7 && r.Len() > 0 {
-		m.handedOn, m.bystanders = frontier.Read(r), wire.ReadList(r, (*wire.Reader).Text)
-	}
-	if version > 7 && r.Len() > 0 && r.Byte() != noTokenNames {
-		r.Rest()
-	}
-	if version > 7 && r.Len() > 0 {
-		m.unmet = r.Texts()
+		m.handedOn = frontier.Read(r)
+		if rest, ok := bytes.CutPrefix(r.Rest(), []byte(noOldLists)); ok {
+			m.unmet = wire.NewReader(rest).Texts()
+		}
 	}
 	if err := r.Done(); err != nil {
 		return meta{}, fmt.Errorf("the node's saved state: %w", err)
@@ -170,7 +167,7 @@ func (n *Node) metaOfCopy(data []byte) []byte {
 	if err != nil || len(m.peers) == 0 || data[0] != metaVersion {
 		return data
 	}
-	m.peers, m.bystanders, m.unmet = view.PeersOfCopy(m.peers, n.cfg.ID, n.rand.Uint64()), nil, nil
+	m.peers, m.unmet = view.PeersOfCopy(m.peers, n.cfg.ID, n.rand.Uint64()), nil
 	return m.encode()
 }
 
@@ -194,7 +191,7 @@ func (n *Node) resumeClock(now time.Duration) {
 	n.clock.Resume(now, n.meta.clock, n.env.Boot)
 	n.expiry.droppedClock = droppedClock{resumed: n.meta.lead, settings: n.meta.clock.AddTo(n.meta.settings)}
 	n.meta.noteUpgrade(n.replica)
-	n.ageing = ageing{startedAt: now - n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
+	n.ageing = ageing{startedAt: now - n.meta.ran, ranBefore: n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
 }
 
 // notePlace counts a move, which tells a copied folder from its original. The next save keeps it.
@@ -210,6 +207,7 @@ func (n *Node) notePlace() {
 		m.addresses = here
 	}
 	n.mesh.SetMoves(n.meta.moves)
+	n.mesh.AnnounceAge(n.meta.ran, n.meta.ran)
 }
 
 // MeshID marks the folders of a secret's mesh. A change of secret keeps it.
@@ -233,6 +231,9 @@ func FoundAs(release level.Release, fs disk.FS, id string, meshSecret []byte) er
 
 // saveMeta saves a new standing, epoch or clock at once, as it does a host's or standby's new peers, and the rest now and then.
 func (n *Node) saveMeta(now time.Duration) {
+	if n.replica.MetaSaved() {
+		n.mesh.AnnounceAge(n.ageing.ranBefore, n.meta.ran)
+	}
 	m := n.meta
 	m.Record = n.savedStanding()
 	if e := n.elector.Following().Epoch; !e.None() {
@@ -246,7 +247,6 @@ func (n *Node) saveMeta(now time.Duration) {
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
 	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
 	changed = changed || n.levels.presses() || n.hasNewLender()
-	m.bystanders, changed = n.holder.Bystanders, changed || n.holder.InUse() && n.holder.AwaitsDisk() && !slices.Equal(n.holder.Bystanders, n.meta.bystanders)
 	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
 	n.awaited() // a write-off and the doubt that it brings are saved together
 	m.unmet, changed = n.contacts.Unmet(), changed || !slices.Equal(n.contacts.Unmet(), n.meta.unmet)
@@ -271,7 +271,6 @@ func (n *Node) saveMeta(now time.Duration) {
 	if n.view.Absent == 0 && n.elector.Open() && now-n.followedAt >= steadyEpoch {
 		m.handedOn = nil
 	}
-	changed = changed || n.holder.InUse() && !slices.Equal(m.bystanders, n.meta.bystanders)
 	m.settings = n.expiry.droppedClock.settings
 	changed = changed || (m.Joined || ahead) && !slices.Equal(m.debt, n.meta.debt) ||
 		!slices.Equal(m.bequest.Records, n.meta.bequest.Records) || !slices.Equal(m.returns, n.meta.returns)

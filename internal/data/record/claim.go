@@ -20,7 +20,7 @@ import (
 // a write that replaces a claim keeps it, has a base at or above its floor, or knows that no such SET is left.
 
 // An Author is a short hash of a session and the node that it wrote through, or 0 for a connection with no token.
-// Its upper half is 0 if it is from before feature level 2.
+// Its upper half is 0 if it is from a disk format before 7.
 type Author uint32
 
 // AuthorOf is 0 only for session 0.
@@ -32,7 +32,7 @@ func AuthorOf(session uint64, node Writer) Author {
 	return max(Author(hash>>32).Narrow(), 1)<<16 | min(max(Author(hash>>48), 1), parked-1)
 }
 
-// Narrow is a as it was before feature level 2.
+// Narrow is a as it was before disk format 7.
 func (a Author) Narrow() Author { return a & math.MaxUint16 }
 
 // is allows for one of the two being narrow.

@@ -81,7 +81,14 @@ func (s *Sibling) isHusk() bool { return s.life.isMarked() && s.base.isText() }
 // A lifeRoom is memory for a usual life.
 type lifeRoom struct {
 	life
-	room [2]timer
+	room [1]timer
+}
+
+// timedLife is that of a Set with a deadline.
+func timedLife(first timer) *life {
+	in := new(lifeRoom)
+	in.timers, in.last = append(in.room[:0], first), wroteTimed
+	return &in.life
 }
 
 func (l *life) clone() *life {
@@ -129,6 +136,9 @@ func (s *Sibling) setLife(l life) {
 func (s *Sibling) timer() timer {
 	if s.life == nil || len(s.life.timers) == 0 {
 		return timer{}
+	}
+	if l := s.life; len(l.timers) == 1 && l.births == nil && s.base.exists && len(l.pins) == 0 && l.timers[0].birth == s.base.dot && l.timers[0].deadline != forever {
+		return l.timers[0] // as a rule
 	}
 	var room [2]frontier.Dot
 	return s.life.timers.longest(s.births(room[:0]), s.life.pins)

@@ -53,7 +53,7 @@ func (m *Misdating) Reorder(s State, key func() []byte) (_ Op, ok bool) {
 func (s State) keepDeadline(loser *base, next *Sibling) {
 	for _, c := range s.view().cells {
 		if kept := c.life.timer; c.base.id() == loser.id() && kept.deadline != 0 {
-			next.setLife(life{timers: timers{firstTimer(next.Dot, kept.deadline, kept.setting)}, last: wroteTimed})
+			next.life = timedLife(firstTimer(next.Dot, kept.deadline, kept.setting))
 		}
 	}
 }

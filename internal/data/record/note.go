@@ -139,7 +139,7 @@ type Note struct {
 	Command []byte   // for Done: a digest of the command
 	Results []Result // for Done
 	Counts  []Count  // for Done: the increments that took effect
-	ranked  bool     // it has those, and no host of release 0.4.0 will see them; see twins.go
+	ranked  bool     // it has those, and is not from a disk format before 7; see twins.go
 	since   int64    // if so, the rank of the latest base that they are on
 
 	Epoch   uint64 // for Doubt: the tag of the epoch that the attempt was sent to

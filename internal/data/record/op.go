@@ -14,7 +14,7 @@ const (
 	MaxKeyBytes     = 1024
 	MaxValueBytes   = 64 << 10
 	MaxOps          = 1024        // in one request
-	MaxWideOps      = 12 * MaxOps // in a transaction at feature level 2, where each member takes one
+	MaxWideOps      = 12 * MaxOps // in a transaction, where each member takes one
 	MaxRequestBytes = 256 << 10   // the sum of Op.Size over one request
 )
 
@@ -149,7 +149,7 @@ type Op struct {
 // IsChore reports whether op is a node's own upkeep of one key, which can be left for later.
 func (op *Op) IsChore() bool { return op.Kind == End || op.Kind == Tidy || op.Cond == IfDeadline }
 
-// Postponed is the status of a chore that has not run. It is one that release 0.4.0 reads.
+// Postponed is the status of a chore that has not run.
 const Postponed = Outdated
 
 // Size is what op counts against MaxRequestBytes.

@@ -69,7 +69,7 @@ func (op *Op) rescore(old []byte, existed bool) (value []byte, r Result) {
 	return value, r
 }
 
-// CountScore is CountTo for the sum of an AddScore that has too many decimals, as 0.05 + 0.01 has. It needs feature level 2.
+// CountScore is CountTo for the sum of an AddScore that has too many decimals, as 0.05 + 0.01 has.
 // The tallies get the rounded sum, and the write keeps the exact one, which holds until a merge changes the total.
 func (s State) CountScore(op *Op, value []byte) bool {
 	score, _ := ParseScore(value)

@@ -20,7 +20,7 @@ const (
 	foundings
 )
 
-// Foundings' origins follow this one, which stands for that of a stock from before feature level 2.
+// Foundings' origins follow this one, which stands for that of a stock from before disk format 7.
 const firstFounding frontier.Origin = 0xfffffff0 << 32
 
 func (t tally) founds() bool  { return t.origin>>32 == firstFounding>>32 }

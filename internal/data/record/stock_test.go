@@ -47,7 +47,7 @@ func TestStocksAddUpAndOutrankOtherWrites(t *testing.T) {
 	}
 }
 
-// Islands restore one stock, or have it from before feature level 2, and merge at random.
+// Islands restore one stock, or have it from before disk format 7, and merge at random.
 func TestOnlyTheFirstRestoreOfAStockCounts(t *testing.T) {
 	for seed := range uint64(100) {
 		r := rand.New(rand.NewPCG(seed, 0))

@@ -54,11 +54,6 @@ func (ts timers) join(other timers) timers {
 	return slices.CompactFunc(all, func(a, b timer) bool { return compareTimers(a, b) == 0 })
 }
 
-// of leaves out the timers of other lives.
-func (ts timers) of(births []frontier.Dot) timers {
-	return slices.DeleteFunc(slices.Clone(ts), func(t timer) bool { return !slices.Contains(births, t.birth) })
-}
-
 func (ts timers) has(birth frontier.Dot) bool {
 	return slices.ContainsFunc(ts, func(t timer) bool { return t.birth == birth })
 }
@@ -143,7 +138,7 @@ func (c *Coder) appendTimers(b []byte, ts timers, births []frontier.Dot, stamp i
 		b = wire.AppendUint(wire.AppendUint(b, uint64(slices.Index(births, t.birth))), c.number(t.origin))
 		switch t.deadline {
 		case replaced:
-			b = wire.AppendUint(b, t.changes<<2|timerReplaced)
+			b = wire.AppendUint(b, t.changes<<2)
 		case forever:
 			b = wire.AppendUint(b, t.changes<<2|timerForever)
 		default:

@@ -75,7 +75,7 @@ func (t twin) dot() frontier.Dot {
 // tallied is the origin of its tally.
 func (t twin) tallied() frontier.Origin { return cmp.Or(t.Count.name, t.run.Dot.Origin) }
 
-// compareTwins follows release 0.4.0 for notes that are not ranked, since such a host may correct them too. It chose key by key.
+// compareTwins follows release 0.4.0 for notes that are not ranked, since such a host may have corrected them. It chose key by key.
 func compareTwins(a, b twin) int {
 	if a.run.ranked || b.run.ranked {
 		return b.run.standing() - a.run.standing()

@@ -159,7 +159,8 @@ func (v *view) overwritten(op *Op, w Write) Sibling {
 			return next
 		}
 	case At:
-		l = life{timers: firstTimers(w.Dot, op), last: wroteTimed}
+		next.life = timedLife(firstTimer(w.Dot, min(op.Delta, forever-1), op.setting))
+		return next
 	case passed:
 		l.last = expired
 	case KeepDeadline:

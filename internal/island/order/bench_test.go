@@ -63,6 +63,12 @@ func BenchmarkCommands(b *testing.B) {
 				return []record.Op{{Kind: record.Ask, Key: record.Name{Sender: 1 + rng.Uint64N(400), Number: 1}.Key()}}
 			}},
 			{"INCR", func() []record.Op { return []record.Op{count()} }},
+			{"SET EX", func() []record.Op { return []record.Op{inAnHour(set(key(), value))} }},
+			{"INCR and EXPIRE", func() []record.Op {
+				op := count()
+				op.Key[0] = 't'
+				return []record.Op{op, inAnHour(record.Op{Kind: record.Expire, Key: op.Key})}
+			}},
 			{"ONCE INCR", func() []record.Op { return once(fmt.Sprint(rng.Uint64()), count()) }},
 			{"ONCE SET", func() []record.Op { return once(fmt.Sprint(rng.Uint64()), set(key(), value)) }},
 		} {
@@ -91,6 +97,11 @@ func BenchmarkCommands(b *testing.B) {
 			})
 		}
 	}
+}
+
+func inAnHour(op record.Op) record.Op {
+	op.Timing, op.Delta = record.At, 1e12+3_600_000
+	return op
 }
 
 // BenchmarkRequester times a keeper's part in its apps' writes, from Submit to Done, with three to a Step.

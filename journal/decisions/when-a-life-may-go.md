@@ -23,7 +23,7 @@ My first sketch had the host raise `told` to what it held at a report. That is w
 
 **A file** may reach any node, so packing one is a meeting with all. It needs no host, which removes the word that a maker had to keep sending.
 
-**A write-off** is one too. The node that nobody waits for any more may have told others.
+**A lost folder** is one too, whether it is written off, replaced or [seen to be rolled back](snapshots.md). Its node may have told others, and can no longer say so.
 
 ## What failed
 
@@ -36,7 +36,7 @@ My first sketch had the host raise `told` to what it held at a report. That is w
 
 `TestNoLifeGoesThatANodeCanBringBack` runs the real notes, contacts and rule on four keepers and two caches, with links, crashes, wiped disks, files, and any keeper as host. It found no fault in 3,000 histories of 300 steps, and catches both planted ones: no reports, and files that are no meeting. It has no failed disk, rollback or write-off.
 
-`TestACountOutlastsItsExpiryIfAVisitorHasTakenItToAnAbsentSite` has a keeper lose power just as it has passed a count on. If the link does not wait for the disk, the total is 3,001 in place of 3,021. It also has that keeper return empty, and be written off.
+`TestACountOutlastsItsExpiryIfAVisitorHasTakenItToAnAbsentSite` has a keeper lose power just as it has passed a count on. If the link does not wait for the disk, the total is 3,001 in place of 3,021. It also has that keeper return empty, be written off, and be rolled back. The last two lose the 20 as well if a lost folder is no meeting.
 
 ## Cost
 
@@ -62,6 +62,6 @@ Lives as a whole doubled the cost of an `HSET` in `BenchmarkMembers`, from about
 ## Left
 
 - Each carried file, write-off and new folder holds one or two more lives of each busy key, until the absent node is back or written off. For a file that cannot be helped, since it may reach that node.
-- A node vouches wrongly if it meets a claimed node, and then, before it has reported that, is rolled back by a snapshot, or crashes with a failed disk. If no other keeper had the absent node in its view, and the absent node renews the life, the counts that had expired here are lost. Waiting for a failed disk would keep the node out of its island.
+- A node vouches wrongly if it meets a claimed node, and then, before it has reported that, is rolled back to a snapshot that is as late as anyone here had seen it, or crashes with a failed disk. If no other keeper had the absent node in its view, and the absent node renews the life, the counts that had expired here are lost. Waiting for a failed disk would keep the node out of its island.
 - A cache is heard without holding the notice. It can still carry an older state to another island, whose host then finds that overdue, unless its clock is behind.
 - If a record that a note of what was heard rests on is lost for good, such notes are of no more use. Lives then wait for their nodes to answer one host.

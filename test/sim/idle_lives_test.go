@@ -72,17 +72,25 @@ func TestACountOutlastsItsExpiryIfAVisitorHasTakenItToAnAbsentSite(t *testing.T)
 		"it returns empty":  func(b bench, visitor *Machine) { b.Start(visitor, scenario.DiskEmpty) },
 		"it is written off": func(b bench, visitor *Machine) { b.mustForget("a-0", true, visitor.ID) },
 	} {
-		t.Run(name, func(t *testing.T) { countWithAVisitor(t, then) })
+		t.Run(name, func(t *testing.T) { countWithAVisitor(t, 0, then) })
 	}
+	t.Run("a snapshot rolls it back", func(t *testing.T) {
+		countWithAVisitor(t, 11*time.Minute, func(b bench, visitor *Machine) {
+			visitor.Disk = visitor.oldDisk
+			b.Start(visitor, scenario.DiskKept)
+		})
+	})
 }
 
-func countWithAVisitor(t *testing.T, then func(b bench, visitor *Machine)) {
+func countWithAVisitor(t *testing.T, sinceSnapshot time.Duration, then func(b bench, visitor *Machine)) {
 	unjudged(t, twoTrios, idle(), func(b bench) {
 		visitor, far := b.Machine("a-1"), b.Machine("b-0")
 		b.cutOffB()
 		for range 8 { // so that the visitor has vouched that it has not met b
 			b.limit("a-0")
 		}
+		visitor.oldDisk = visitor.Disk.Clone()
+		b.Run(sinceSnapshot)
 		b.add("a-0", "k", 1)
 		b.save("a-0", expireIn("k", 30*time.Second))
 		b.Run(100 * ms)

@@ -129,3 +129,18 @@ func (m *Mesh) MayStray() bool {
 		return len(n.folders) > 1 || slices.ContainsFunc(n.folders, folder.accounted) && !m.Retired(n.id)
 	})
 }
+
+// LostFolders changes whenever a folder is replaced, rolled back or written off.
+func (m *Mesh) LostFolders() (sum uint64) {
+	for _, n := range m.nodes {
+		for _, f := range n.folders {
+			if len(n.folders) > 1 {
+				sum += f.id ^ n.hash
+			}
+			if f.accounted() {
+				sum += (f.id ^ n.hash) >> 1
+			}
+		}
+	}
+	return sum
+}

@@ -18,10 +18,11 @@ type contacts struct {
 	droppedIn map[string]uint64 // the first version of the meta file that lacks each such node
 	waiting   []waitingLink
 
-	awaited    []string // see Node.awaited
-	awaitedAt  uint64   // the mesh's PeerChanges
-	here, away []string // the same nodes, as that view splits them
-	splitBy    *view.View
+	awaited     []string // see Node.awaited
+	awaitedAt   uint64   // the mesh's PeerChanges
+	lostFolders uint64   // likewise
+	here, away  []string // the same nodes, as that view splits them
+	splitBy     *view.View
 }
 
 type waitingLink struct {
@@ -88,16 +89,15 @@ func (c *contacts) linkDown(peer string) bool {
 	return i >= 0
 }
 
-// awaited lists, in order, the nodes that may bring writes. One that is written off may have met any other.
+// awaited lists, in order, the nodes that may bring writes. It also takes in news of a lost folder, whose node may have met any of them.
 func (n *Node) awaited() []string {
 	if c := &n.contacts; c.awaited == nil || c.awaitedAt != n.mesh.PeerChanges() {
-		before := c.awaited
-		c.awaited, c.awaitedAt = append(n.mesh.Known(), n.mesh.MayReturn()...), n.mesh.PeerChanges()
-		slices.Sort(c.awaited)
-		c.splitBy = nil
-		if slices.ContainsFunc(before, func(id string) bool { _, stays := slices.BinarySearch(c.awaited, id); return !stays }) {
+		lost := n.mesh.LostFolders()
+		if c.awaited != nil && lost != c.lostFolders {
 			c.Doubt()
 		}
+		c.awaited, c.awaitedAt, c.lostFolders, c.splitBy = append(n.mesh.Known(), n.mesh.MayReturn()...), n.mesh.PeerChanges(), lost, nil
+		slices.Sort(c.awaited)
 	}
 	return n.contacts.awaited
 }
@@ -121,7 +121,7 @@ func (n *Node) census() (here, away []string) {
 // noteVisitors makes each keeper a witness of a meeting. The node that had the link may lose its disk before it reports.
 func (n *Node) noteVisitors() {
 	for _, id := range n.contacts.Unmet() {
-		if n.view.Member(id) != nil && n.whole() {
+		if n.whole() && n.view.Member(id) != nil {
 			n.contacts.Meet(id)
 			n.contacts.Part(id)
 		}

@@ -248,8 +248,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
 	changed = changed || n.levels.presses() || n.hasNewLender()
 	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
-	n.awaited() // a write-off and the doubt that it brings are saved together
-	m.unmet, changed = n.contacts.Unmet(), changed || !slices.Equal(n.contacts.Unmet(), n.meta.unmet)
+	changed = changed || !slices.Equal(n.contacts.Unmet(), n.meta.unmet)
 	if !changed && now < n.metaCheckAt && !n.wallWatch.hasNews(n.view) {
 		return
 	}
@@ -280,6 +279,10 @@ func (n *Node) saveMeta(now time.Duration) {
 		m.peers, n.peerChanges = n.mesh.SavePeers()
 		m.level, n.levels.saved = n.levels.Save()
 		unmet := n.meta.unmet
+		if len(n.contacts.Unmet()) > 0 {
+			n.awaited() // a lost folder and the doubt that it brings are saved together
+		}
+		m.unmet = n.contacts.Unmet()
 		n.meta = m
 		n.publishNames()
 		n.replica.SaveMeta(m.encode())

@@ -1,6 +1,6 @@
-# What a script had shown in a merge went back after a split (partly open)
+# What a script had shown in a merge went back after a split
 
-**Found by** a model-run tester of [the first fix](read-went-back-after-a-script-in-a-merge.md), which did not cause it.
+**Found by** a model-run tester of [the first fix](read-went-back-after-a-script-in-a-merge.md), which did not cause it. Both fixes were [replaced later](../decisions/rows-behind-an-answer.md), which closed what this page leaves open.
 
 **How it showed.** In a merge, a script on the side without the host got 2 from `XLEN`, and the next plain `XLEN` gave 1. If a split then cut the merge, the same script gave an old field after the new one, and `SPOP` popped a member that was shown as removed. In one run a cache's plain `HGET` went back too.
 

@@ -20,7 +20,7 @@ The last design put every entry of a merge in one run of the host's. That run fo
 | Always follow all that the keeper has | Two sides that write in turn need a join for each entry. |
 | An entry follows what both its keeper and the host have, and waits for what only the keeper has | Chosen. |
 
-In a merge, an `XADD` says which of the stream's records its keeper holds, and names its node's last entry. Keepers with the same part share a *side run*, and their readers get it at once. It is joined once as each keeper's merge ends.
+An `XADD` names its node's last entry. In a merge it also says which of the stream's records its keeper holds. Keepers with the same part share a *side run*, and their readers get it at once. It is joined once as each keeper's merge ends.
 
 **What is given up.** Two entries that one host saves in a merge, from apps of two sides, have no common order. [No design can keep that](../bugs/cut-merge-swaps-a-writers-entries.md) beside the writers' order.
 
@@ -33,6 +33,7 @@ The simulator's followers were first made to check each writer's order, and that
 - A side run for each keeper is cheap. Each repeated the same join, and three sites wrote 130 rows of replays in 25 s. They now share.
 - An entry that waits can wait in its keeper's run. One cache that had crossed a split then held up all its site's entries.
 - A run that waits is unready until its records come. A host that had fetched the rows joined it, and all later runs were unready after the cut. The records now decide only when it is joined.
+- A keeper need name its last entry only in a merge. The split that cuts one can leave that entry without its place.
 - A host can tell from its own lack that a keeper has more. The two learn of a split at different moments.
 
 ## An ID that says too little
@@ -53,7 +54,7 @@ An ID of an unknown run is right to start from the first entry only if it is old
 ## Costs
 
 - A caught-up reader of a renewed stream now gets an error, where the guess was right for it.
-- A cache's `XADD` has about 40 bytes more. A node remembers the last entry of 4,096 to 8,192 streams.
+- An `XADD` has 15 bytes more. A node remembers the last entry of 4,096 to 8,192 streams.
 - While a split holds some of a stream's records back, each `XADD` reads the graph.
 
 ## Left

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -80,16 +79,34 @@ func (b bench) showInAMerge(node string) {
 // expectNoOldRows follows showInAMerge and a split.
 func (b bench) expectNoOldRows(node string) {
 	b.t.Helper()
-	for _, command := range []string{"EVAL return(redis.call('SCARD',KEYS[1])) 1 crew", "SET x 1;XLEN log", "SPOP crew", "SREM crew 2", "SUNIONSTORE all crew", "HINCRBY ended beds 1"} {
-		if b.runAll(node, command)[0].Fate != order.Refused {
-			b.t.Errorf("%s ran on %s without the rows that it had shown", command, node)
+	b.wantMembers(node, field("ended", "beds"), "=2")
+	b.wantMembers(node, allOf(record.TypeSet, "crew"), "2")
+	for call, want := range map[string]string{"'SISMEMBER',KEYS[1],'1'": ":0\r\n", "'SCARD',KEYS[1]": ":1\r\n"} {
+		if got := replyOf(b.runAll(node, "EVAL return(redis.call("+call+")) 1 crew")[0]); got != want {
+			b.t.Errorf("%s gives %q on %s", call, got, node)
 		}
 	}
-	b.wantMembers(node, field("ended", "beds"), "refused")
-	b.wantMembers(node, onLog("xlen", "log"), "refused")
+	if got := b.runs(node, "HINCRBY ended beds 1").Number; got != 3 {
+		b.t.Errorf("HINCRBY gives %d on %s", got, node)
+	}
 	b.runs(node, "XADD log * n 3;"+readBeds+"unread")
+	b.wantEntries(node, "1 2 3")
 	if b.members(node, onLog("xread", "streams", "log", "0")) == "refused" {
 		b.t.Errorf("a reader of the stream on %s is refused", node)
+	}
+}
+
+// wantEntries checks the values in the stream's range.
+func (b bench) wantEntries(node, want string) {
+	b.t.Helper()
+	var got []string
+	b.Machine(node).readStream("log", "XRANGE KEY - +", func(entries [][]string, _ stream.Reply) {
+		for _, e := range entries {
+			got = append(got, e[2])
+		}
+	})
+	if b.Run(time.Second); strings.Join(got, " ") != want {
+		b.t.Errorf("%s has the entries %v, not %s", node, got, want)
 	}
 }
 
@@ -97,7 +114,7 @@ func TestNoCommandGoesBackOnAScriptAfterASplitHasCutItsMerge(t *testing.T) {
 	for name, script := range map[string]func(b bench) (node string){
 		"keeper": func(b bench) string {
 			b.showInAMerge("b-1")
-			b.wantMembers("b-1", onLog("xlen", "log"), "refused")
+			b.wantEntries("b-1", "1 2")
 			b.cutMergeShort()
 			b.runs("b-1", "HSET ended other 1")
 			return "b-1"
@@ -107,6 +124,13 @@ func TestNoCommandGoesBackOnAScriptAfterASplitHasCutItsMerge(t *testing.T) {
 			b.cutMergeShort()
 			b.stopFor(b.Machine("b-1"), time.Second, true)
 			b.Run(8 * time.Second)
+			return "b-1"
+		},
+		"keeper that has crashed at once": func(b bench) string {
+			b.showInAMerge("b-1")
+			b.stopFor(b.Machine("b-1"), time.Second, true)
+			b.cutMergeShort()
+			b.Run(5 * time.Second)
 			return "b-1"
 		},
 		"cache whose keeper has restarted": func(b bench) string {
@@ -144,40 +168,30 @@ func TestARangeLacksNoEntryThatAGroupHasDeliveredInAMerge(t *testing.T) {
 			for _, op := range b.bulk("near", 3<<20) {
 				b.save("a-0", op)
 			}
-			b.runs("a-1", "XADD log * job urgent")
+			b.runs("a-1", "XADD log * n 911")
 		})
 		b.Run(2 * time.Second)
-		if got := b.runs("b-1", "XREADGROUP GROUP crew one STREAMS log >").Old; !strings.Contains(string(got), "urgent") {
+		if got := b.runs("b-1", "XREADGROUP GROUP crew one STREAMS log >").Old; !strings.Contains(string(got), "911") {
 			b.t.Fatalf("the group delivered %q", got)
 		}
-		b.wantMembers("b-1", onLog("xrange", "log", "-", "+"), "refused")
+		b.wantEntries("b-1", "911")
 		b.cutMergeShort()
+		b.wantEntries("b-1", "911")
 		b.runs("b-1", "XADD log * job later")
 		if got := b.runs("b-1", "XREADGROUP GROUP crew one STREAMS log >").Old; !strings.Contains(string(got), "later") {
 			b.t.Errorf("after the split, the group delivered %q", got)
 		}
-	})
-}
-
-// See journal/bugs/script-goes-back-after-a-cut-merge.md.
-func TestOpenAKeeperThatCrashesAtOnceForgetsWhatAScriptHasShown(t *testing.T) {
-	onSeeds(t, slowMergeWithFarCache, withFarCache(), func(b bench) {
-		b.showInAMerge("b-1")
-		b.stopFor(b.Machine("b-1"), time.Second, true)
-		b.cutMergeShort()
-		b.Run(5 * time.Second)
-		o := b.runAll("b-1", "EVAL return(redis.call('SISMEMBER',KEYS[1],'2')) 1 crew")[0]
-		b.expectFailure(o.Fate == order.Saved && replyOf(o) == ":0\r\n", "a script missed a member that one had shown")
+		b.Do("{do: heal}")
 	})
 }
 
 // The host gets site c's fields by a merge, and has yet to tell site b that it has them.
-func TestOpenAScriptGoesBackOnFieldsThatTheHostHadOnlyJustGot(t *testing.T) {
+func TestAScriptDoesNotGoBackOnFieldsThatTheHostHadOnlyJustGot(t *testing.T) {
 	const length = "EVAL return(redis.call('HLEN',KEYS[1])) 1 ward"
 	mesh := strings.Replace(slowMergePair, "links:", `  - {name: c, nodes: 2, ram_gib: [4, 3], lan: {rtt: 1ms, mbit: 100}}
 links:
   - {name: ac, between: [a, c], kind: tunnel, rtt: 10ms, mbit: 30}`, 1)
-	withControl(t, mesh, idle(), func(b bench, trigger bool) (bool, string) {
+	onSeeds(t, mesh, idle(), func(b bench) {
 		b.runs("a-1", "HSET ward beds 1")
 		b.noteBulk()
 		b.Run(time.Second)
@@ -191,13 +205,35 @@ links:
 		written := b.Machine("c-0").Node.Held()
 		b.Do("{do: heal}")
 		b.RunUntil(time.Minute, func() bool { return b.Machine("a-0").Node.Held().Covers(written) })
-		if !trigger {
-			b.Run(time.Second)
-		}
 		first := replyOf(b.runAll("b-1", length)[0])
 		b.Do("{do: split, sides: [[a, c], [b]]}")
 		b.Run(6 * time.Second)
 		next := replyOf(b.runAll("b-1", length)[0])
-		return first == ":2\r\n" && next == ":1\r\n", fmt.Sprintf("HLEN gave %q, and then %q", first, next)
+		if first != ":2\r\n" || next != first {
+			b.t.Errorf("HLEN gave %q, and then %q", first, next)
+		}
+	})
+}
+
+// Its rows would not fit a batch, so only a read of named members goes on.
+func TestAScriptWaitsForALargeCollectionThatItsKeeperLacks(t *testing.T) {
+	const length = "EVAL return(redis.call('HLEN',KEYS[1])) 1 ward"
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.runs("a-1", "HSET ward beds 1")
+		b.inMidMerge(func() {
+			for _, op := range b.bulk("near", 3<<20) {
+				b.save("a-0", op)
+			}
+			b.makeLarge("a-1", record.TypeHash, "ward")
+			b.runs("a-1", "HSET ward beds 2")
+		})
+		if o := b.runAll("b-1", length)[0]; o.Fate != order.Refused {
+			b.t.Errorf("HLEN gave %q", replyOf(o))
+		}
+		b.runs("a-1", length)
+		b.runs("b-1", readBeds+"ward")
+		b.cutMergeShort()
+		b.wantMembers("b-1", field("ward", "beds"), "=2")
+		b.Do("{do: heal}")
 	})
 }

@@ -8,9 +8,6 @@ import (
 
 // barred reports whether k would miss a write that a slow merge has yet to bring.
 func (k *call) barred(gate *fresh.Gate, s *store.Store) bool {
-	if k.picks != nil && s.Shown().Bars(k.cmd.keysOf(k.args), k.picks.queries) {
-		return true
-	}
 	return gate != nil && k.is(read) && ((k.query != nil || k.cmd.whole) && len(gate.Late()) > 0 || gate.Bars(s, k.cmd.keysOf(k.args), k.cmd.history != nil))
 }
 

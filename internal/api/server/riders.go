@@ -36,7 +36,7 @@ func (c *conn) ride() bool {
 		return false
 	}
 	q := &tx.commands[0]
-	if own := c.server.backend.Store(); c.mayOutrunNode(q) || own != nil && own.Shown().Bars(k.cmd.keysOf(k.args), []*collection.Query{q.query}) {
+	if c.mayOutrunNode(q) {
 		return false
 	}
 	if fits, large := c.fitsAnAnswer(tx); !fits && (!c.mustRisk(k) || large && !c.picksLittle(q.query)) {

@@ -20,11 +20,6 @@ func (v *View) Stream(key []byte, b *Budget, now int64) *stream.Rows {
 	return rows
 }
 
-// Follows reports whether q is an XREAD.
-func (q *Query) Follows() bool {
-	return q.By == Stream && len(q.Names) > 0 && stream.IsRead(q.Names[0])
-}
-
 // Tend is stream.Tend, under the mesh's floor.
 func (v *View) Tend(rows *stream.Rows, floor *record.Floor) (*stream.Outcome, uint64) {
 	rows.Everywhere = func(name string) bool { return v.Row(name).Within(floor.Records) }

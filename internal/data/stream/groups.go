@@ -208,7 +208,9 @@ func (r *Reading) deliverNew(s *stream) {
 			s.noteGaps(g, id.tag(), given)
 			s.raise(g.markRow(id.tag(), g.rounds[0]), id)
 		}
-		if !r.noAck {
+		if r.noAck {
+			s.Gave = append(s.Gave, id)
+		} else {
 			s.putDelivery(g, delivery{id, s.now(), 1, r.consumer})
 		}
 	}

@@ -112,6 +112,9 @@ func (a ID) name() string {
 	return string(name[:])
 }
 
+// Row is the name of an entry's row.
+func (a ID) Row() string { return a.name() }
+
 // named is the reverse of name. It gives 0-0 for any other text.
 func named(name string) ID {
 	id, _ := parseID(name, 0)

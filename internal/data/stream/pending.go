@@ -28,6 +28,7 @@ func (s *stream) delivery(g *group, id ID) (_ delivery, ok bool) {
 }
 
 func (s *stream) putDelivery(g *group, d delivery) {
+	s.Gave = append(s.Gave, d.id)
 	s.put(g.pendingRow(d.id), timeText(d.at), decimal(d.count), d.consumer)
 }
 

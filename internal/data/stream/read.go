@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -40,18 +39,6 @@ func (r *Reading) Of(i int) [][]byte {
 		args = append(args, []byte("noack"))
 	}
 	return append(args, []byte("streams"), r.Keys[i], r.IDs[i])
-}
-
-// IsRead reports whether a packed command is from Of, and for no group.
-func IsRead(packed []byte) bool {
-	args := Unpack(packed)
-	return len(args) > 0 && string(args[0]) == "xread"
-}
-
-// HasDelivered reports whether a packed command may have given entries in an encoded reply.
-func HasDelivered(packed, encoded []byte) bool {
-	args, reply := Unpack(packed), ReadReply(encoded)
-	return len(args) > 0 && len(reply.body) > 0 && slices.Contains([]string{"xreadgroup", "xclaim", "xautoclaim"}, strings.ToLower(string(args[0])))
 }
 
 // Check is a packed command that only refuses as Of would, if a stream lacks the group.

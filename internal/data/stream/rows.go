@@ -137,6 +137,7 @@ type Outcome struct {
 	Reply
 	Event    record.Event // if it has written anything
 	Added    ID           // by an XADD
+	Gave     []ID         // the entries that a group has delivered or claimed
 	Forked   bool         // it has met a side run, so the next may not simply follow it
 	Looked   int          // at so many rows
 	Awaited  int          // for Tend: so many rows can go once the floor has risen

@@ -21,7 +21,7 @@ type Side struct {
 	Ticket uint64 // differs for each keeper and epoch
 	Keeper uint64
 	Writer uint64            // the app's node
-	After  []ID              // the last entry of the app's node, if that has said
+	After  ID                // the last entry of the app's node, or 0-0
 	Lacks  frontier.Frontier // records whose rows the host has, and it may not. The graph then goes by what both have
 	Has    frontier.Frontier // the stream's records that it holds, but for those that every keeper does
 	Ahead  frontier.Frontier // those of them that the host is without
@@ -102,12 +102,13 @@ func (s *stream) writersRow() string { return sideRow + decimal(s.Side.Ticket^s.
 
 // lacksLastEntry reports whether the writer's last entry is yet to come, or to get its place.
 func (s *stream) lacksLastEntry() bool {
-	return !s.whole() && slices.ContainsFunc(s.Side.After, func(last ID) bool {
-		if s.graph().byTag[last.tag()] == nil {
-			return s.SetBy(last.name()).Seq == 0 // or it has gone with its stream
-		}
-		return !s.holdsUpTo(last) || s.awaitsRows(last)
-	})
+	last := s.Side.After
+	if s.whole() || last == (ID{}) {
+		return false
+	} else if s.graph().byTag[last.tag()] == nil {
+		return s.SetBy(last.name()).Seq == 0 && !s.beginsAfter(last) // or it has gone with its run
+	}
+	return !s.holdsUpTo(last) || s.awaitsRows(last)
 }
 
 func (s *stream) leave(sideRow string) {
@@ -124,7 +125,7 @@ func (s *stream) openRuns(tails []sideTail, row string) (own *run, others []ID) 
 		}
 	}
 	for _, tail := range tails {
-		isWriters := own != nil && tail.start == own.start || slices.ContainsFunc(s.Side.After, tail.start.hasTagOf)
+		isWriters := own != nil && tail.start == own.start || tail.start.hasTagOf(s.Side.After)
 		if tail.isOwn && !isWriters && !slices.Contains(others, tail.start) {
 			others = append(others, tail.start)
 		}
@@ -144,16 +145,14 @@ func (s *stream) shared(open []ID, i int, waits bool) (_ ID, suits bool) {
 	return end, s.isOnlyTip(end, slices.Delete(slices.Clone(open), i, i+1))
 }
 
-// followsWriter reports whether the end of a run stands for the last entries of a side, or else they are gone.
+// followsWriter reports whether the end of a run stands for the writer's last entry, or need not.
 func (s *stream) followsWriter(end ID) bool {
-	seen := map[uint64]ID{}
-	return !slices.ContainsFunc(s.Side.After, func(last ID) bool {
-		if last.hasTagOf(end) {
-			return false
-		}
-		s.graph().missed(end, seen, nil)
-		return last.after(seen[last.tag()]) && (!s.whole() || s.has(last.name()))
-	})
+	last, seen := s.Side.After, map[uint64]ID{}
+	if last == (ID{}) || last.hasTagOf(end) {
+		return true
+	}
+	s.graph().missed(end, seen, nil)
+	return !last.after(seen[last.tag()]) || !s.has(last.name()) && !s.lacksLastEntry()
 }
 
 // endOf reports false if a run can take no more entries. Another island's DEL ends one, since it may hide the last number.
@@ -213,7 +212,11 @@ func (s *stream) beginAfterAll(open []ID) ID {
 func (s *stream) beginWaiting(earlier *run, open []ID) ID {
 	tips := slices.Concat(s.unite(open))
 	end, _ := s.endOf(earlier)
-	for _, last := range append([]ID{end}, s.Side.After...) {
+	writers := s.Side.After
+	if s.graph().byTag[writers.tag()] == nil && !s.lacksLastEntry() {
+		writers = ID{}
+	}
+	for _, last := range []ID{end, writers} {
 		if last != (ID{}) && !slices.Contains(tips, last) {
 			tips, s.runs.top = append(tips, last), later(s.runs.top, last)
 		}

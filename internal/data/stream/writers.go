@@ -1,8 +1,7 @@
 package stream
 
 import (
-	"bytes"
-	"slices"
+	"cmp"
 
 	"atoll/internal/data/wire"
 )
@@ -10,16 +9,11 @@ import (
 // streamsRemembered is the least number of streams that LastEntries knows.
 const streamsRemembered = 4096
 
-// LastEntries has the last entry that a node has added to each stream. In a merge, its next must follow that.
-type LastEntries struct{ young, old map[string]*lastEntry }
-
-type lastEntry struct {
-	id        ID
-	elsewhere bool // it went through another keeper
-}
+// LastEntries has the last entry that a node has added to each stream. Its next must follow that, whichever keeper and host it has by then.
+type LastEntries struct{ young, old map[string]*ID }
 
 // Note takes the encoded reply of an XADD.
-func (l *LastEntries) Note(key, reply []byte, elsewhere bool) {
+func (l *LastEntries) Note(key, reply []byte) {
 	body := wire.NewReader(ReadReply(reply).body)
 	if body.Len() == 0 || body.Byte() != textItem {
 		return
@@ -27,35 +21,33 @@ func (l *LastEntries) Note(key, reply []byte, elsewhere bool) {
 	last := l.young[string(key)]
 	if last == nil {
 		if l.young == nil || len(l.young) >= streamsRemembered {
-			l.young, l.old = map[string]*lastEntry{}, l.young
+			l.young, l.old = map[string]*ID{}, l.young
 		}
-		last = new(lastEntry)
+		last = new(ID)
 		l.young[string(key)] = last
 	}
-	*last = lastEntry{named(string(body.Bytes())), elsewhere}
+	*last = named(string(body.Bytes()))
 }
 
-const afterWord = "after "
+// followsMark starts no packed command.
+const followsMark = '>'
 
 // Follow gives a packed XADD that also names the last entry of its stream, if l knows that.
-// A host follows a keeper's own entries anyway, unless they differ in what they have.
-func (l *LastEntries) Follow(key, packed []byte, mayDiffer bool) []byte {
-	last := l.young[string(key)]
+func (l *LastEntries) Follow(key, packed []byte) []byte {
+	last := cmp.Or(l.young[string(key)], l.old[string(key)])
 	if last == nil {
-		last = l.old[string(key)]
-	}
-	if last == nil || !mayDiffer && !last.elsewhere {
 		return packed
 	}
-	return slices.Concat([]byte(afterWord), last.id.append(nil), []byte(" "), packed)
+	_, packed = CutFollowed(packed) // a node can serve as its own cache
+	b := append(make([]byte, 0, len(packed)+24), followsMark)
+	return append(wire.AppendFixed(wire.AppendUint(b, last.ms), last.seq), packed...)
 }
 
-// CutFollowed is the reverse of Follow. A node that serves as its own cache calls that twice.
-func CutFollowed(packed []byte) (followed []ID, rest []byte) {
-	for bytes.HasPrefix(packed, []byte(afterWord)) {
-		var id []byte
-		id, packed, _ = bytes.Cut(packed[len(afterWord):], []byte(" "))
-		followed = append(followed, named(string(id)))
+// CutFollowed is the reverse of Follow. It gives 0-0 for a command that names no entry.
+func CutFollowed(packed []byte) (followed ID, rest []byte) {
+	if len(packed) == 0 || packed[0] != followsMark {
+		return ID{}, packed
 	}
-	return followed, packed
+	r := wire.NewReader(packed[1:])
+	return ID{r.Uint(), r.Fixed()}, r.Rest()
 }

@@ -7,33 +7,99 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
+	"atoll/internal/storage/store"
 )
 
 // A holding is what a request's keeper has of one collection. In a merge, that can be less than its host has.
+// A step with none is from a keeper that has all that its epoch's opening names, and no more.
 type holding struct {
 	keeper record.Writer
 	held   frontier.Frontier // of the logs that may have written the collection
 	spared frontier.Frontier // it lacks these records, but they have not changed the collection, or are gone for good
+	// members has all its rows that the listed records may have removed. It sends them once; see shown.go.
+	listed  frontier.Frontier
+	members [][]byte
 }
 
 func (h *holding) append(b []byte) []byte {
-	return h.spared.Append(h.held.Append(wire.AppendFixed(b, uint64(h.keeper))))
+	b = h.listed.Append(h.spared.Append(h.held.Append(wire.AppendFixed(b, uint64(h.keeper)))))
+	return wire.AppendList(b, h.members, func(row, b []byte) []byte { return wire.AppendBytes(b, row) })
 }
 
 func readHolding(r *wire.Reader) *holding {
-	return &holding{keeper: record.Writer(r.Fixed()), held: frontier.Read(r), spared: frontier.Read(r)}
+	h := &holding{keeper: record.Writer(r.Fixed()), held: frontier.Read(r), spared: frontier.Read(r), listed: frontier.Read(r)}
+	if h.members = wire.ReadList(r, (*wire.Reader).Bytes); slices.ContainsFunc(h.members, func(row []byte) bool { return !record.IsRow(row) }) {
+		r.Fail()
+	}
+	return h
 }
 
-// holdingFor is nil for an op that does not depend on that. unmerged is the records of the island that the keeper lacks.
-func (q *Requester) holdingFor(op *record.Op, unmerged frontier.Frontier, hostLacks bool) *holding {
-	if op.Kind != record.AddEntry && op.Kind != record.Declare || len(unmerged) == 0 && !hostLacks {
+// readsRows reports whether a query may follow op on its key.
+func readsRows(op *record.Op) bool {
+	return op.Kind == record.Read || op.Kind == record.Select || op.Kind == record.Declare
+}
+
+// holdingFor is nil for an op that does not depend on that. hostLacks says that the keeper has records which its host may not.
+func (q *Requester) holdingFor(op *record.Op, hostLacks bool) *holding {
+	s, merging := q.current, hostLacks || len(q.unmerged) > 0
+	switch {
+	case op.Kind == record.AddEntry && merging:
+	case op.Kind != record.OnStream && !readsRows(op), record.IsRow(op.Key), !merging && s.named.Covers(q.Replica.Seen()):
 		return nil
 	}
-	named := q.Replica.Store().State(op.Key).Past().Union(unmerged)
-	held := q.Replica.Held().Intersect(wholeLogs(named.Union(q.current.own)))
-	unheld := named.Minus(held).Minus(q.current.own)
+	named := q.Replica.Store().State(op.Key).Past().Union(q.unmerged)
+	h := &holding{keeper: q.Floors.Own, held: q.Replica.Held().Intersect(wholeLogs(named.Union(s.own)))}
+	unheld := named.Minus(h.held).Minus(s.own)
 	coming, away := q.Lacks(op.Key, unheld)
-	return &holding{keeper: q.Floors.Own, held: held, spared: unheld.Minus(coming).Minus(away)}
+	h.spared = unheld.Minus(coming).Minus(away)
+	if readsRows(op) && len(coming) > 0 {
+		q.listMembers(h, op.Key, coming)
+	}
+	return h
+}
+
+// maxListedKeys bounds what a keeper and its host each remember of such lists.
+const maxListedKeys = 4096
+
+// A listing is what a keeper has last told its host of a collection's members.
+type listing struct {
+	records frontier.Frontier
+	none    bool // it has none that they may change
+}
+
+// listMembers lists none of a large collection.
+func (q *Requester) listMembers(h *holding, key []byte, coming frontier.Frontier) {
+	s := q.current
+	if last := s.listings[string(key)]; slices.Equal(last.records, coming) {
+		if last.none {
+			h.listed = coming
+		}
+		return
+	}
+	own := q.Replica.Store().Roster(key, nil, store.SmallCollectionBytes)
+	var changing [][]byte
+	size := 0
+	for _, row := range own.Rows {
+		if changes, _ := q.Lacks(row, coming); len(changes) > 0 {
+			changing, size = append(changing, row), size+len(row)
+		}
+	}
+	if own.All && size <= fullFetch {
+		h.listed, h.members = coming, changing
+	}
+	if len(own.Rows) > 0 {
+		if s.listings == nil || len(s.listings) >= maxListedKeys {
+			s.listings = map[string]listing{}
+		}
+		s.listings[string(key)] = listing{coming, own.All && size == 0}
+	}
+}
+
+// relist follows a refusal, since the host may not have those of its request.
+func (q *Requester) relist(ops []record.Op) {
+	for i := 0; i < len(ops) && len(q.current.listings) > 0; i++ {
+		delete(q.current.listings, string(ops[i].Key))
+	}
 }
 
 // wholeLogs is all the records of the origins that have any in f.
@@ -45,10 +111,10 @@ func wholeLogs(f frontier.Frontier) frontier.Frontier {
 	return slices.Compact(logs)
 }
 
-// lackedBy is those of a key's records that a step's keeper is without.
-func (s *sequencer) lackedBy(st *step, records frontier.Frontier) frontier.Frontier {
-	if st.holding == nil {
-		return nil
+// lackedBy is those of a key's records that a keeper is without.
+func (s *sequencer) lackedBy(h *holding, records frontier.Frontier) frontier.Frontier {
+	if h == nil {
+		return records.Minus(s.inherited).Minus(s.own)
 	}
-	return records.Minus(st.holding.held).Minus(st.holding.spared).Minus(s.own)
+	return records.Minus(h.held).Minus(h.spared).Minus(s.own)
 }

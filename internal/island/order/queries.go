@@ -79,7 +79,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 			v.Type, v.Head, v.Value = head.Type, &head, func(name string) ([]byte, bool) {
 				return s.shownValue(&head, record.AppendRowKey(nil, head.Type, key, name))
 			}
-			if v.Index = s.draftOf(key, &head).Index; !s.mayRead(key, state, &head) {
+			if v.Index = s.draftOf(key, &head).Index; !s.mayRead(key, state, &head) || st.op.Kind == record.Select && !s.show(q, key, &head) {
 				v.Status = collection.Unsettled
 			}
 		}

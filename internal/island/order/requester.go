@@ -32,10 +32,6 @@ type RequesterConfig struct {
 	SendUp func(now time.Duration, msg []byte)
 	// Lacks is as a host's, for this node's copy.
 	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
-	// Saved, if set, hears of each request that is about to get that answer.
-	Saved func(ops []record.Op, results []record.Result)
-	// GoesBack, if set, reports whether a request needs more than the host holds and can ask for.
-	GoesBack func(ops []record.Op, hostHolds, coming frontier.Frontier) bool
 }
 
 // A Requester takes this node's writes to the host and answers them from the
@@ -75,12 +71,14 @@ type series struct {
 	ticket      uint64
 	epoch       epoch.Epoch
 	own         frontier.Frontier // what that epoch writes
-	saved       Outcome           // the answer, but for its results
-	noResults   refusal.Code      // what such an answer means
-	first       uint64            // the number of calls[0]
-	calls       []*call           // from the oldest unanswered one
-	taken       uint64            // the last that has been answered, so the host has all up to there
-	open, bytes int               // of the unanswered ones
+	named       frontier.Frontier // that, and what its opening names
+	listings    map[string]listing
+	saved       Outcome      // the answer, but for its results
+	noResults   refusal.Code // what such an answer means
+	first       uint64       // the number of calls[0]
+	calls       []*call      // from the oldest unanswered one
+	taken       uint64       // the last that has been answered, so the host has all up to there
+	open, bytes int          // of the unanswered ones
 	// builtOn is, for an earlier series, what no later host is known to have begun without.
 	builtOn frontier.Frontier
 	held    []heldAnswer
@@ -180,13 +178,13 @@ func (q *Requester) answerFrom(now time.Duration, c *call, o Outcome, batch fron
 		q.open--
 		q.openBytes -= c.size
 		if q.allowances.add(c.Writer, -c.size); o.Fate == Saved {
-			if q.allowances.saved += c.size; q.Saved != nil {
-				q.Saved(c.Ops, o.Results)
-			}
+			q.allowances.saved += c.size
+		} else {
+			q.relist(c.Ops)
 		}
 		for key, reply := range AddedEntries(c.Ops, o) {
 			if c.Writer == q.Floors.Own {
-				q.LastEntries.Note(key, reply, false)
+				q.LastEntries.Note(key, reply)
 			}
 		}
 		q.Floors.Note(c.cameAt, q.now, c.session(), c.Ops, o)
@@ -213,7 +211,7 @@ func (q *Requester) Follow(o *epoch.Opening) {
 		s.builtOn = s.builtOn.Intersect(o.TakenOver(s.epoch))
 	}
 	q.begun = false
-	q.current = &series{ticket: q.Rand.Uint64() &^ record.LateTicket, epoch: o.Epoch, own: o.Own(), first: 1, noResults: refusal.Merging,
+	q.current = &series{ticket: q.Rand.Uint64() &^ record.LateTicket, epoch: o.Epoch, own: o.Own(), named: o.Own().Union(o.Inherited()), first: 1, noResults: refusal.Merging,
 		saved: Outcome{Fate: Saved, Epoch: o.Epoch.String(), Host: o.Epoch.Host, Standby: o.Standby}}
 	if o.Partial != nil {
 		q.current.noResults = refusal.NoKeeper

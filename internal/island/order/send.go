@@ -185,11 +185,7 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 			return now + max(wait, mostBatchGap)
 		}
 		q.waiting.take(c)
-		if q.GoesBack != nil && q.GoesBack(c.Ops, hostHolds, route.Coming.All) {
-			q.refuse(c, refusal.Unmerged)
-		} else {
-			q.enter(now, c, merging, hostHolds)
-		}
+		q.enter(now, c, merging, hostHolds)
 	}
 	return q.sweepAt
 }
@@ -236,12 +232,12 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {
 	b := wire.AppendUint(make([]byte, 0, c.size), uint64(len(c.Ops)))
 	for i := range c.Ops {
-		st := step{op: c.Ops[i], writer: c.Writer, holding: q.holdingFor(&c.Ops[i], q.unmerged, merging)}
+		st := step{op: c.Ops[i], writer: c.Writer, holding: q.holdingFor(&c.Ops[i], merging)}
 		if st.op.Pace = record.BySize; st.op.Kind == record.Guard {
 			q.addNotes(&st.op, merging)
 		}
 		if st.op.Kind == record.AddEntry && c.Writer == q.Floors.Own {
-			st.op.Value = q.LastEntries.Follow(st.op.Key, st.op.Value, st.holding != nil)
+			st.op.Value = q.LastEntries.Follow(st.op.Key, st.op.Value)
 		}
 		if c.Carried != nil {
 			st.carried = c.Carried[i]

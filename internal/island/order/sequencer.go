@@ -36,6 +36,7 @@ type sequencer struct {
 	opened  opened
 	indexes map[string]*draftIndex
 	fetches fetches
+	showing showing
 
 	carriedOut uint64 // changes with each file that is made; see shelve
 	packsUntil int64  // by the clock, a file may yet be packed
@@ -76,6 +77,8 @@ type sequencer struct {
 	// Lacks gives those of some records that may have changed a key, and that the host is without: in the island, and out of it.
 	// It must be set if Scout is.
 	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
+	// Held, which may be nil, gives the records that the store has.
+	Held func() frontier.Frontier
 	// Merging, which may be nil, reports whether a merge has yet to bring a keeper some records.
 	Merging func(keeper record.Writer) bool
 	// Forgone, which may be nil, gives those that are out of the island or have been written off.
@@ -99,6 +102,7 @@ type sequencer struct {
 	NoteRoom     int64
 	tag          epoch.Tag
 	own          frontier.Frontier
+	inherited    frontier.Frontier // what any of the islands behind its opening had
 	shared       frontier.Frontier // what all the islands behind its opening had
 	oneSided     frontier.Frontier
 	partedSuffix []byte // see PartedVersion
@@ -115,7 +119,7 @@ type sequencer struct {
 
 func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
 	return sequencer{store: s, outOfIsland: outOfIsland, taken: map[uint64]uint64{}, next: o.Start, partial: o.Partial, pending: newPending(),
-		tag: o.Epoch.Tag(), own: o.Own(), shared: o.Inherited().Minus(oneSided(o)), oneSided: oneSided(o), partedSuffix: []byte(PartedVersion("", o.Epoch.String())),
+		tag: o.Epoch.Tag(), own: o.Own(), inherited: o.Inherited(), shared: o.Inherited().Minus(oneSided(o)), oneSided: oneSided(o), partedSuffix: []byte(PartedVersion("", o.Epoch.String())),
 		turns: turns{own: o.Own()}}
 }
 
@@ -171,6 +175,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	}
 	end := refused
 	s.ticket, s.seq, s.request = ticket, seq, steps
+	s.takeLists(steps)
 	s.turns.take(steps[0].op.Turn, steps[0].writer)
 	name := steps[0].op.Name
 	unmerged := s.Owing && slices.ContainsFunc(steps, step.needsHostsCopy) || s.readsTorn(steps)
@@ -187,6 +192,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 		return false
 	case end == ran:
 		s.endWants(steps)
+		s.showing.noteShown()
 		if s.turns.ran(); !name.None() && !s.onlyMetStocks(steps) {
 			s.book.add(name)
 		}
@@ -239,6 +245,7 @@ func (s *sequencer) prefetch() {
 func (s *sequencer) runAll(steps []step) bool {
 	defer s.endWork()
 	clear(s.results)
+	s.showing.rows, s.showing.bytes, s.showing.whole = nil, 0, nil
 	s.sawPart, s.refilled = nil, frontier.Dot{}
 	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
@@ -260,6 +267,7 @@ func (s *sequencer) runAll(steps []step) bool {
 			return false
 		}
 	}
+	s.logShown()
 	return s.moved == 0 || s.builder.Size()-s.sizeBefore <= maxEncodedBytes
 }
 

@@ -23,7 +23,7 @@ func (s *sequencer) runOnStream(st *step) record.Result {
 	end, isWhole := s.streamEnds[string(st.op.Key)], true
 	after, command := stream.CutFollowed(st.op.Value)
 	result, outcome := s.inStream(st, func(o *opened) *stream.Outcome {
-		if st.op.Kind == record.AddEntry && end != nil && len(s.lackedBy(st, o.head.Live)) == 0 && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
+		if st.op.Kind == record.AddEntry && end != nil && (st.holding == nil || len(s.lackedBy(st.holding, o.head.Live)) == 0) && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
 			put := func(name string, value []byte) { s.putRow(st, name, value, record.ByWeight) }
 			if outcome := stream.AddNext(command, end.id, &stream.Rows{Now: s.clock.Now, Bytes: MaxToldBytes, Put: put}); outcome != nil {
 				return outcome
@@ -43,6 +43,7 @@ func (s *sequencer) runOnStream(st *step) record.Result {
 		*end = streamEnd{outcome.Added, frontier.Dot{Origin: s.next.Origin, Seq: s.builder.Next().Seq - 1}}
 	}
 	if outcome != nil {
+		s.showEntries(st, outcome.Gave)
 		result.Old = outcome.Encode()
 	}
 	if outcome == nil || outcome.Refusal != "" {
@@ -50,6 +51,17 @@ func (s *sequencer) runOnStream(st *step) record.Result {
 	}
 	s.streamGave = s.unmet == 0 && st.op.Delta > 0 && (s.streamGave || !outcome.Empty())
 	return result
+}
+
+// showEntries takes those that a group has given out.
+func (s *sequencer) showEntries(st *step, ids []stream.ID) {
+	if len(ids) == 0 {
+		return
+	}
+	lacked := s.unshown(st.holding, &s.opened.head)
+	for i := 0; i < len(ids) && lacked != nil; i++ {
+		s.showRow(record.AppendRowKey(nil, record.TypeStream, st.op.Key, ids[i].Row()), lacked)
+	}
 }
 
 // AddedEntries yields the key and the reply of each XADD that a request has saved.
@@ -164,18 +176,18 @@ func (s *sequencer) sideOf(st *step, head *record.Head, draft *draftIndex, v *co
 	if v.Lacks == nil && st.holding == nil {
 		return side
 	}
-	var unindexed frontier.Frontier
+	var lacked, unindexed frontier.Frontier
 	if v.Lacks != nil { // and else a fetch has brought the rows of any that are coming
 		unindexed = s.unindexed(st.op.Key, head, draft)
 	}
 	side.Has = head.Live.Minus(s.shared).Minus(s.own)
 	if st.holding != nil {
 		side.Keeper, side.Has = uint64(st.holding.keeper), side.Has.Intersect(st.holding.held)
+		lacked = s.lackedBy(st.holding, head.Live)
 	} else {
 		coming, away := s.lacked(st.op.Key, head)
 		side.Has = side.Has.Minus(coming).Minus(away)
 	}
-	lacked := s.lackedBy(st, head.Live)
 	side.Ahead, side.Lacks = side.Has.Intersect(unindexed), lacked.Minus(unindexed)
 	v.Lacks = lacksAnyOf(lacked.Union(unindexed))
 	return side

@@ -7,7 +7,6 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
 	"atoll/internal/data/wire"
-	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
 	"atoll/internal/storage/store"
 )
@@ -85,10 +84,6 @@ func (d *Desk) onJobs(now time.Duration, peer string, r *wire.Reader, packed boo
 		if r.Err() != nil {
 			break
 		}
-		if j.note != nil {
-			d.front.NoteShown(j.note.key, j.note.records)
-			continue
-		}
 		if own := d.front.Replica; j.follow {
 			d.rowLogOf(now, peer).follow(j.keys[0], j.token, own.Held(), own.Store())
 			continue
@@ -117,9 +112,6 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 		by = now + min((now-j.arrived)/4, longestLinger)
 	}
 	c.makeRoom(j.under, by)
-	if j.ops != nil && res.Fate == order.Saved {
-		c.results = d.front.appendShown(c.results, j.keys, startShownResult)
-	}
 	before := len(c.results)
 	if c.thin && j.ops != nil {
 		res.readings = res.readings.withoutValues(j.ops)

@@ -17,12 +17,12 @@ func (f *Front) afterLastEntries(r *order.Request) *order.Request {
 	next.Ops = slices.Clone(r.Ops)
 	for i := range next.Ops {
 		if op := &next.Ops[i]; op.Kind == record.AddEntry {
-			op.Value = f.Requester.LastEntries.Follow(op.Key, op.Value, true)
+			op.Value = f.Requester.LastEntries.Follow(op.Key, op.Value)
 		}
 	}
 	next.Done = func(o order.Outcome) {
 		for key, reply := range order.AddedEntries(next.Ops, o) {
-			f.Requester.LastEntries.Note(key, reply, true)
+			f.Requester.LastEntries.Note(key, reply)
 		}
 		r.Done(o)
 	}

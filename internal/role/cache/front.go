@@ -53,7 +53,6 @@ type Config struct {
 	Paused    func(peer string) bool                           // likewise
 	TellBelow func(msg []byte)                                 // the keepers that get the feed through this node
 	IsMate    func(peer string) bool                           // of this site. It may be nil
-	NoteShown func(key []byte, records frontier.Frontier)      // see shown_rows.go
 }
 
 // A Source is where a Front sends its jobs.

@@ -34,7 +34,7 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 	}
 	overdue := f.overdueKeys(now, j)
 	switch torn := tear != nil && tear.Torn(f.Replica.Seen()); {
-	case !j.spared.Covers(gate.Late()), j.queries != nil && own.Shown().Bars(j.keys, j.queries):
+	case !j.spared.Covers(gate.Late()):
 		f.end(now, j, refusedAs(refusal.OnItsWay))
 	case torn && tear.Mending() && now-j.arrived < floorWait:
 		return false

@@ -43,8 +43,7 @@ type job struct {
 	hostAsked  bool // to end its overdue keys
 	sameMatch  bool // on a link: its patterns are those of the last query for changes
 	part       store.Part
-	note       *shownNote // on a link: it is no job, but that
-	errand     *errand    // on this node's own copy
+	errand     *errand // on this node's own copy
 	query      *store.Query
 	wait       time.Duration
 

@@ -27,13 +27,6 @@ const asksWriteWith = asksWrite | 1
 // asksToFollow and givesRows stand there for the two messages of row_log.go.
 const asksToFollow, givesRows = asksWrite | 2, givesReadings | 2
 
-// tellsShown stands there in both directions for a note of shown_rows.go.
-const tellsShown = asksWrite | 3
-
-func startShownJob(b []byte) []byte { return append(appendJobStart(b, 0, &job{}, 0), tellsShown) }
-
-func startShownResult(b []byte) []byte { return append(wire.AppendUint(b, 0), tellsShown) }
-
 // givesAnswer and a claimed answer come ahead of the fate.
 const givesAnswer = 0x20
 
@@ -123,8 +116,6 @@ func readJob(r *wire.Reader, j *job, now time.Duration) {
 		j.setOps(wire.ReadList(r, record.ReadOp))
 		j.from.Writer, j.from.Number, j.carried = record.Writer(r.Uint()), uint32(r.Uint()), wire.ReadList(r, record.ReadState)
 		j.follows = frontier.Read(r)
-	case tellsShown:
-		j.note = readShown(r)
 	case asksToFollow:
 		j.follow = true
 		j.addKey(r.Bytes())
@@ -194,9 +185,6 @@ func readResult(r *wire.Reader, last *order.Outcome) (id uint64, res result) {
 		return id, res
 	}
 	r.Own()
-	if byte(res.Fate) == tellsShown {
-		return id, result{note: readShown(r)}
-	}
 	if byte(res.Fate) == givesRows {
 		return id, result{rows: append([]byte{}, r.Bytes()...)}
 	}

@@ -33,7 +33,6 @@ type result struct {
 	spared frontier.Frontier // on a link: the job's
 	answer []byte            // likewise
 	rows   []byte            // on a link, in the place of a result; see row_log.go
-	note   *shownNote        // likewise
 }
 
 // fits reports whether a saved result has the parts that j asked for.

@@ -120,9 +120,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 	if len(f.out) == 0 {
 		f.out = append(f.out, wire.KindJobs)
 	}
-	if f.askToFollow(now, j); j.ops != nil || j.queries != nil {
-		f.out = f.appendShown(f.out, j.keys, startShownJob)
-	}
+	f.askToFollow(now, j)
 	msg := appendJob(f.out, f.sent.nextID(), &out, now)
 	if len(msg)-len(f.out) > MaxAnswerBytes && j.ops != nil { // the source must then hold what the write cannot carry
 		out.carried, out.floor, out.floorTime = j.carried, out.floor.Union(*f.seen.Load()).Union(j.own), f.MeshTime(now)
@@ -268,10 +266,6 @@ func (f *Front) showResults(now time.Duration, k *keeper, r *wire.Reader, packed
 	for r.Len() > 0 {
 		left := r.Len()
 		id, res := readResult(r, &k.lastSaved)
-		if res.note != nil && r.Err() == nil {
-			f.NoteShown(res.note.key, res.note.records)
-			continue
-		}
 		if res.rows != nil {
 			f.saved = append(f.saved, res.rows...)
 			if err := f.takeSaved(now, k.seen, wire.NewReader(res.rows)); err != nil {

@@ -114,8 +114,8 @@ func (f *Front) AppendRows(b []byte) []byte {
 	if maps.DeleteFunc(ahead, func(_ string, records frontier.Frontier) bool { return held.Covers(records) }); len(ahead) < len(own.RowsAhead()) {
 		own.SetRowsAhead(ahead)
 	}
-	if traces, shown := f.lostTraces(), own.Shown().All(); len(ahead)+len(traces)+len(shown) > 0 {
-		b = shown.Append(traces.Append(ahead.Append(f.basis.Append(b), savedRowsBytes), 2*savedRowsBytes), savedRowsBytes)
+	if traces := f.lostTraces(); len(ahead)+len(traces) > 0 {
+		b = traces.Append(ahead.Append(f.basis.Append(b), savedRowsBytes), 2*savedRowsBytes)
 	}
 	return b
 }
@@ -131,7 +131,4 @@ func (f *Front) ResumeRows(r *wire.Reader) {
 		f.Replica.Store().SetRowsAhead(ahead)
 	}
 	f.resumeTraces(store.ReadRowsAhead(r))
-	for key, records := range store.ReadRowsAhead(r) {
-		f.Replica.Store().Shown().Add([]byte(key), records)
-	}
 }

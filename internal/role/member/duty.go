@@ -57,7 +57,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 		h.Parting, h.Carried = n.lastParting, n.barrier.Carried
 		h.Unheard = func() bool { return len(n.roll.Partings()) > 0 }
 		h.Forgone, h.Meeting, n.meeting = n.forgone, n.meets, meeting{known: o.Inherited().Union(o.Own())}
-		h.Merging = n.isMerging
+		h.Merging, h.Held = n.isMerging, n.replica.Held
 		h.Roll, h.Scout, h.Torn, n.duty = n.roll, n.scout, n.torn, h
 	}
 }

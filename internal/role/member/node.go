@@ -86,30 +86,29 @@ type Node struct {
 	writer record.Writer
 	err    error // fatal
 
-	links       *link.Endpoint
-	mesh        *view.Mesh
-	replica     *replica.Replica
-	elector     *election.Elector
-	standing    *election.Standing
-	health      health.Monitor
-	granter     *credit.Granter
-	requester   *order.Requester
-	feed        *feed.Feed
-	merger      *merge.Merger
-	scout       *merge.Scout
-	relay       *fresh.Relay
-	lease       *fresh.Lease
-	barrier     *fresh.Barrier
-	boot        uint64
-	clock       *fresh.Clock
-	front       *cache.Front
-	desk        *cache.Desk
-	keeping     keeping
-	role        leaf.Role
-	shownRowsAt time.Duration // see stepShownRows
-	sentTo      cache.Source  // its commands, at the last whole pass
-	room        roominess
-	expiry      expiry
+	links     *link.Endpoint
+	mesh      *view.Mesh
+	replica   *replica.Replica
+	elector   *election.Elector
+	standing  *election.Standing
+	health    health.Monitor
+	granter   *credit.Granter
+	requester *order.Requester
+	feed      *feed.Feed
+	merger    *merge.Merger
+	scout     *merge.Scout
+	relay     *fresh.Relay
+	lease     *fresh.Lease
+	barrier   *fresh.Barrier
+	boot      uint64
+	clock     *fresh.Clock
+	front     *cache.Front
+	desk      *cache.Desk
+	keeping   keeping
+	role      leaf.Role
+	sentTo    cache.Source // its commands, at the last whole pass
+	room      roominess
+	expiry    expiry
 	retries
 	standstill fresh.Standstill
 	surveyor   survey.Surveyor
@@ -236,7 +235,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 }
 
 func (n *Node) wireDataPath(now time.Duration) {
-	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp, Lacks: n.lacks, Saved: n.noteShownRows, GoesBack: n.goesBackOnRows})
+	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp, Lacks: n.lacks})
 	n.requester.Floors.Own = n.writer
 	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
 		Owed: n.readsWaitFor, Synced: n.standbyHas, Above: n.comesFromAbove})
@@ -250,7 +249,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
 		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock, Way: func() int64 { return n.clock.Way() }, Trails: n.trails,
-		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, IsMate: n.isMate, NoteShown: n.addShownRows})
+		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, IsMate: n.isMate})
 	n.front.Lent, n.front.LeadsSaved, n.front.Bequeathed, n.lenders.startedAt = n.lent, n.leadsSaved, n.bequeathed, now
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()

@@ -48,7 +48,6 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.replica.Store().Await(n.barrier.Named(), n.barrier.Unmerged(n.replica.Held()), n.barrier.Following().Start.Origin)
 	n.stepFeed(now)
 	n.stepScout(now)
-	n.stepShownRows(now)
 	n.relay.Step(now, n.route.parent)
 	n.relay.Expect(now, n.feed.Awaited())
 

@@ -27,7 +27,6 @@ type Store struct {
 	marks       marks
 	collections collections
 	rowsAhead   atomic.Pointer[RowsAhead]
-	shownRows   ShownRows
 	batches     record.Coder // memory for the entries that Apply is reading
 	image       imageReader
 	work        workCounts

@@ -49,6 +49,8 @@ type fetch struct {
 	done                               bool
 	firstAt, wantedAt, askedAt, doneAt time.Duration
 	took                               time.Duration // in the window, before askedAt
+	// largeUntil keeps the failure of a full one. Two requests that want different sizes would else replace each other's without end.
+	largeUntil time.Duration
 }
 
 type fetches struct {
@@ -100,8 +102,10 @@ func (s *sequencer) fetch(key []byte, state record.State, most int) *fetch {
 	}
 	fs, firstAt, informed := &s.fetches, s.now, s.from(s.builder.Next().Seq)
 	coming, _ := s.lacked(key, new(state.Head()))
+	var largeUntil time.Duration
 	if f := fs.byKey[string(key)]; f != nil {
-		current := !f.outdated && f.records.Covers(coming) && state.Within(f.past) && (f.All || f.most == most && s.now < f.doneAt+recheckEvery)
+		current := !f.outdated && f.records.Covers(coming) && state.Within(f.past) && (f.All || f.most == most && s.now < f.doneAt+recheckEvery || most == fullFetch && s.now < f.largeUntil)
+		largeUntil = f.largeUntil
 		if f.wantedAt, firstAt = s.now, f.firstAt; !f.done || current {
 			return f
 		} else if f.records.Covers(coming) {
@@ -110,7 +114,7 @@ func (s *sequencer) fetch(key []byte, state record.State, most int) *fetch {
 	} else if fs.byKey == nil {
 		fs.byKey = map[string]*fetch{}
 	}
-	f := &fetch{key: bytes.Clone(key), most: most, head: s.carriedFor(key), past: state.Past().Union(s.from(1)), records: coming, informed: informed, firstAt: firstAt, wantedAt: s.now}
+	f := &fetch{key: bytes.Clone(key), most: most, head: s.carriedFor(key), past: state.Past().Union(s.from(1)), records: coming, informed: informed, firstAt: firstAt, wantedAt: s.now, largeUntil: largeUntil}
 	fs.byKey[string(key)], fs.asking, fs.woken = f, append(fs.asking, f), true
 	return f
 }
@@ -244,6 +248,9 @@ func (s *sequencer) endFetches() {
 
 func (s *sequencer) endFetch(f *fetch) {
 	f.done, f.doneAt = true, s.now
+	if !f.All && f.most == fullFetch {
+		f.largeUntil = s.now + recheckEvery
+	}
 	s.Learned(f.key)
 }
 

@@ -189,11 +189,11 @@ func birthBefore(of frontier.Dot, which uint64) frontier.Dot {
 func (s *oldSibling) convertedHead() Sibling {
 	e, kind := readExtent(s.base.value), s.base.kind
 	top := rank{max(s.base.stamp, s.pin.rank) + min(s.era, 1), s.base.dot}
-	h := Head{facts: facts{top: top, topBy: signer{stamp: s.base.stamp, node: s.Writer}, before: oldFacts{deleted: e.deleted, at: e.deletedAt}}, Sure: !e.vacated}
+	h := Head{facts: facts{top: top, topBy: signer{stamp: s.base.stamp, node: s.Writer}, before: oldFacts{e.deleted, e.renewed, e.shortened, e.deletedAt}}, Sure: !e.vacated}
 	if h.tops[kind] = s.base.rank(); kind == TypeHash && e.deletedAt != 0 {
 		h.tops[TypeString] = rank{stamp: e.deletedAt}
 	}
-	if ended := e.expired.Minus(e.deleted); len(ended) > 0 {
+	if ended := e.expired.Minus(e.deleted).Minus(e.apart.Intersect(e.live)); len(ended) > 0 {
 		h.lives = append(h.lives, s.placeholder(expiredBefore, ended, ended.Minus(e.live).Minus(e.lapsed)))
 	}
 	if lapsed := e.lapsed.Minus(e.live).Minus(e.deleted); len(lapsed) > 0 {

@@ -12,16 +12,19 @@ import (
 
 // oldFacts are what such heads say besides their lives.
 type oldFacts struct {
-	deleted frontier.Frontier // the records whose rows are gone, and the births of the hashes whose edits are beaten
-	renewed frontier.Frontier // had expired in one island, while another gave their collection a new deadline
-	at      int64             // a delete that followed an uncertain write beats a set's members, or a whole stream, from before this
+	deleted   frontier.Frontier // the records whose rows are gone, and the births of the hashes whose edits are beaten
+	renewed   frontier.Frontier // had expired in one island, while another gave their collection a new deadline
+	shortened frontier.Frontier // by origin, the stamps of the timers that an earlier deadline has replaced. They renew nothing
+	at        int64             // a delete that followed an uncertain write beats a set's members, or a whole stream, from before this
 }
 
 func (o oldFacts) join(other oldFacts) oldFacts {
-	return oldFacts{o.deleted.Union(other.deleted), o.renewed.Union(other.renewed), max(o.at, other.at)}
+	return oldFacts{o.deleted.Union(other.deleted), o.renewed.Union(other.renewed), o.shortened.Union(other.shortened), max(o.at, other.at)}
 }
 
-func (o oldFacts) isZero() bool { return len(o.deleted)+len(o.renewed) == 0 && o.at == 0 }
+func (o oldFacts) isZero() bool {
+	return len(o.deleted)+len(o.renewed)+len(o.shortened) == 0 && o.at == 0
+}
 
 // beatsAll reports whether all the writes of a set or a stream came before such a delete.
 func (o oldFacts) beatsAll(l *headLife) bool {
@@ -37,7 +40,7 @@ func (d Digest) withOldFacts(o oldFacts) Digest {
 	if o.isZero() {
 		return d
 	}
-	return d.With(o.deleted.Len()).With(o.renewed.Len()).With(uint64(o.at))
+	return d.With(o.deleted.Len()).With(o.renewed.Len()).With(o.shortened.Len()).With(uint64(o.at))
 }
 
 // wasDeleted reports whether such a delete beats the edits of a hash. One that has gone on from the delete's own base, or outranks it by a pin, is the highest.
@@ -134,7 +137,7 @@ func (f *facts) joinAdopted() {
 		}
 		own := f.adoptedSinceBirth(&l)
 		for _, ended := range f.lives {
-			if l.shows && ended.isPlaceholder() && len(ended.adopts.Intersect(own)) > 0 {
+			if l.shows && ended.isPlaceholder() && len(f.hidden(&ended).Intersect(ended.records).Intersect(own)) > 0 {
 				own = own.Union(f.revive(&l, &ended))
 			}
 		}
@@ -150,18 +153,33 @@ func (f *facts) joinAdopted() {
 	}
 }
 
-// revive gives a life that has gone on in one island all that has expired since in another, and returns those records.
-func (f *facts) revive(l, ended *headLife) frontier.Frontier {
-	follows := func(birth frontier.Dot) bool { return birthBefore(birth, expiredBefore) == ended.births[0].dot }
-	back := ended.adopts.Minus(f.expiredBefore(l))
+func (l *headLife) precedes(birth frontier.Dot) bool {
+	return birthBefore(birth, expiredBefore) == l.births[0].dot
+}
+
+// hidden is the records of a placeholder, and those of the life after it if that has expired too.
+func (f *facts) hidden(ended *headLife) frontier.Frontier {
+	records := ended.adopts
 	for i := range f.lives {
-		if next := &f.lives[i]; next.passed != 0 && next.kind == l.kind && slices.ContainsFunc(next.names(), follows) {
-			back = back.Union(next.adopts)
+		if next := &f.lives[i]; next.passed != 0 && next.kind == ended.kind && slices.ContainsFunc(next.names(), ended.precedes) {
+			records = records.Union(next.adopts)
 		}
 	}
+	return records
+}
+
+// revive gives a life that has gone on in one island all that has expired since in another, and returns those records.
+func (f *facts) revive(l, ended *headLife) frontier.Frontier {
+	hidden := f.hidden(ended)
+	back, unseen := hidden.Minus(f.expiredBefore(l)), l.adopts.Minus(hidden)
 	kept := f.lifeOf(l.births[0].dot)
 	kept.adopts, kept.records = kept.adopts.Union(back), kept.records.Union(back)
-	if slices.ContainsFunc(l.timers, func(t timer) bool { return t.by.stamp != 0 && !follows(t.birth) }) {
+	renews := func(t timer) bool {
+		setAt := frontier.Dot{Origin: t.origin, Seq: uint64(t.by.stamp)}
+		isUnseen := slices.ContainsFunc(unseen, func(r frontier.Range) bool { return r.Origin == t.origin })
+		return t.by.stamp != 0 && isUnseen && !ended.precedes(t.birth) && !f.before.shortened.Has(setAt)
+	}
+	if slices.ContainsFunc(l.timers, renews) {
 		f.before.renewed = f.before.renewed.Union(back)
 	}
 	return back
@@ -181,16 +199,28 @@ func (h *Head) lostAmongOld(t Type, row State) (lost []Sibling) {
 	if deleted := h.before.deleted; len(deleted) > 0 {
 		lost = lostUnder(t, row, deleted, func(a *Sibling) bool { return deleted.Has(a.Dot) })
 	}
+	among := func(records frontier.Frontier, has func(*headLife) bool) {
+		lost = append(lost, lostUnder(t, row, records, func(a *Sibling) bool {
+			own, _ := h.placeOf(a)
+			return a.isOld() && h.fateOf(a) == dormant && has(own)
+		})...)
+	}
+	var ended frontier.Frontier
 	for i := range h.lives {
-		if l := &h.lives[i]; len(l.adopts) > 0 && !l.runs() {
-			lost = append(lost, lostUnder(t, row, l.adopts, func(a *Sibling) bool {
-				own, _ := h.placeOf(a)
-				return a.isOld() && own == l && h.fateOf(a) == dormant
-			})...)
+		if l := &h.lives[i]; l.hadEnded() {
+			ended = ended.Union(l.adopts)
+		} else if len(l.adopts) > 0 && !l.runs() {
+			among(l.adopts, func(own *headLife) bool { return own == l })
 		}
+	}
+	if len(ended) > 0 {
+		among(ended, (*headLife).hadEnded)
 	}
 	return lost
 }
+
+// hadEnded reports whether the old release logged the end of l. It made one of all such collections of a key.
+func (l *headLife) hadEnded() bool { return !l.runs() && l.adopts.Has(l.notice) }
 
 // expiredBefore is the records of the collections that had ended, or been emptied, when l began.
 func (f *facts) expiredBefore(l *headLife) (records frontier.Frontier) {

@@ -119,7 +119,7 @@ func encodeHead(w *word, f *facts, stamp int64) []byte {
 		b = c.appendRemoval(b, &f.removals[i])
 	}
 	if !f.before.isZero() {
-		b = wire.AppendInt(c.appendRecords(c.appendRecords(b, f.before.deleted), f.before.renewed), f.before.at)
+		b = wire.AppendInt(f.before.shortened.Append(c.appendRecords(c.appendRecords(b, f.before.deleted), f.before.renewed)), f.before.at)
 	}
 	var table [128]byte
 	return slices.Insert(b, start, c.Origins.Append(table[:0])...)
@@ -158,7 +158,7 @@ func readHead(a *Sibling) (w word, f facts) {
 	c.readTops(r, &f)
 	f.lives, f.removals = readEach(r, c.readLife), readEach(r, c.readRemoval)
 	if r.Len() > 0 {
-		f.before = oldFacts{c.readRecords(r), c.readRecords(r), r.Int()}
+		f.before = oldFacts{c.readRecords(r), c.readRecords(r), frontier.Read(r), r.Int()}
 	}
 	if r.Done() != nil {
 		return word{}, facts{}

@@ -285,6 +285,8 @@ type extent struct {
 	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
 	lapsed                 frontier.Frontier // had expired, perhaps before their time
 	deletedAt              int64             // a hash that was born before this had lost, and so had a set's earlier members
+	apart                  frontier.Frontier // had expired before they met the rest
+	renewed, shortened     frontier.Frontier // see oldFacts
 	adds, chores           frontier.Frontier // if not empty, only these may have added members; these were a host's own
 }
 
@@ -302,6 +304,11 @@ func readExtent(value []byte) extent {
 	}
 	if r.Len() > 0 {
 		_, e.lapsed = frontier.Read(r), frontier.Read(r)
+	}
+	for _, part := range []*frontier.Frontier{&e.apart, &e.renewed, new(frontier.Frontier), &e.shortened} {
+		if r.Len() > 0 {
+			*part = frontier.Read(r)
+		}
 	}
 	return e
 }

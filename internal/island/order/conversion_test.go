@@ -18,6 +18,7 @@ var oldHistories = flag.String("old-histories", "testdata/old_histories.gob.gz",
 // An oldHistory is one key's, on three islands of release 0.5.0. The generator is beside the file. Each write is one bit of a value.
 type oldHistory struct {
 	Steps  string
+	Exact  bool // nothing may differ
 	Now    int64
 	Ended  writeSet // the writes from before a deadline that has passed
 	Apart  [3]oldIsland
@@ -105,6 +106,8 @@ func (h *oldHistory) judge(was, is oldIsland) string {
 		return fmt.Sprintf("no longer lists %b", was.Listed&^kept)
 	case is.Shown&^(was.Shown|was.Listed|shown|h.Ended) != 0:
 		return fmt.Sprintf("has brought %b back", is.Shown&^was.Shown)
+	case h.Exact && (is.Shown != was.Shown || is.Listed != was.Listed):
+		return fmt.Sprintf("shows %b and lists %b, for %b and %b", is.Shown, is.Listed, was.Shown, was.Listed)
 	case is.Shown != 0 && is.Version < was.Version:
 		return fmt.Sprintf("has the version %s after %s", is.Version, was.Version)
 	}

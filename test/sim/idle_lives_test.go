@@ -2,10 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
 	"atoll/test/drill/scenario"
 )
 
@@ -136,6 +139,35 @@ func TestAnExpiredCollectionGivesItsRoomBackWhileANodeIsAway(t *testing.T) {
 		b.Do("{do: heal}")
 		if b.Run(15 * time.Second); hasValue("before") {
 			b.t.Error("the field stays after the node is back")
+		}
+	})
+}
+
+// A gap in the changes disconnects a subscriber.
+func TestDroppingALifeIsNoChangeOfItsKey(t *testing.T) {
+	t.Parallel()
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		s, q := b.Machine("b-0").Node.Store(), store.Query{Listing: store.Changes, Match: glob.NewSet("k"), Limit: 100}
+		var events []record.Event
+		read := func() {
+			page, err := s.Query(q)
+			if err != nil || q.At.Log != 0 && page.At.Log != q.At.Log {
+				b.t.Fatalf("there is a gap after the events %v: %v", events, err)
+			}
+			for _, e := range page.Entries {
+				events = append(events, e.Event)
+			}
+			q.At = page.At
+		}
+		read()
+		b.command("a-1", "k", "HSET f 1;DEL;HSET f 2")
+		b.save("a-1", expireIn("k", ms))
+		b.Run(5 * ms)
+		b.command("a-1", "k", "HSET f 3")
+		b.Run(3 * time.Second)
+		want := []record.Event{record.FieldSet, record.WasDeleted, record.FieldSet, record.WasTimed, record.WasExpired, record.FieldSet}
+		if read(); !slices.Equal(events, want) || s.HasIdleLives() {
+			b.t.Errorf("the events are %v, not %v, or a life is left", events, want)
 		}
 	})
 }

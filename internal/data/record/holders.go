@@ -79,3 +79,8 @@ func (h *Head) Terms(birth frontier.Dot) Digest {
 	}
 	return h.terms(l, *l.birth(birth)).With(flag(l.runs(), 1) | flag(l.lapsed(), 2))
 }
+
+// HasNewCell reports whether s has a value or a removal that an earlier state lacks. No chore makes one.
+func (s State) HasNewCell(earlier State) bool {
+	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !a.isOpaque() && !earlier.HasSibling(a.Dot) })
+}

@@ -52,7 +52,8 @@ type changeLog struct {
 	unread atomic.Int32  // marks since the last read
 
 	importing  bool // so a state stands for any number of writes
-	rowChanged bool // by the last join; see noteLateRow
+	rowChanged bool // by the last join
+	rowGained  bool // a cell, in that change; see noteLateRow
 	missing    atomic.Pointer[frontier.Frontier]
 }
 
@@ -81,7 +82,9 @@ func (l *changeLog) note(row int, before, after record.State) {
 			l.add(row, someWrites)
 		}
 	case after.SameVersion(before):
-		l.add(row, lostWrites)
+		if isChore := before.HasHead() && !after.HasNewCell(before); !isChore || l.importing || l.overtakes(before, after) {
+			l.add(row, lostWrites)
+		}
 	case l.importing, l.overtakes(before, after):
 		l.add(row, someWrites)
 	default:
@@ -101,7 +104,7 @@ func (l *changeLog) noteLate(row int, held, late record.State) {
 // noteLateRow follows the join of a row. If its head has come first, as in a merge, nothing else will tell of that change:
 // neither the log, nor a search of the keys that have changed since a mark.
 func (s *Store) noteLateRow(m *members, key []byte, state record.State) {
-	l, changed := &s.states.log, s.states.log.rowChanged
+	l, changed := &s.states.log, s.states.log.rowChanged && s.states.log.rowGained
 	l.rowChanged = false
 	logs := l.ring != nil && m.lateChange <= l.readTo.Load()
 	if !changed || !logs && m.lateBefore > s.marks.now || m.head.Lacks(state) {

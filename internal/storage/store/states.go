@@ -329,7 +329,9 @@ func (t *states) note(row int, before, after record.State) {
 	if after.Forked() {
 		t.suspects.add(row)
 	}
-	if t.log.rowChanged = t.members.has(row); t.log.ring != nil && !t.log.rowChanged {
+	if t.log.rowChanged = t.members.has(row); t.log.rowChanged {
+		t.log.rowGained = after.HasNewCell(before) || t.log.importing
+	} else if t.log.ring != nil {
 		t.log.note(row, before, after)
 	}
 }

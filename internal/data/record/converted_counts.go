@@ -83,7 +83,7 @@ func (e *earlierEras) beats(c *cell) bool {
 		era, isEarlier := e.eraOf(birth)
 		hadExpired := func(t tally) bool { return e.hasSpent(t.origin, era, 0) }
 		renews := func(t timer) bool {
-			return t.by.stamp != 0 && t.deadline > e.era && !e.hasSpent(t.origin, era, t.changes)
+			return t.by.stamp != 0 && compareDeadlines(t.deadline, e.era) > 0 && !e.hasSpent(t.origin, era, t.changes)
 		}
 		return isEarlier && (c.base.exists || slices.ContainsFunc(c.tallies, hadExpired)) && !slices.ContainsFunc(c.life.timers, renews)
 	})

@@ -12,6 +12,7 @@ import (
 
 	"atoll/internal/data/record"
 	"atoll/internal/data/record/recordtest"
+	"atoll/internal/data/wire"
 )
 
 // minute is so long after 10:00.
@@ -279,5 +280,15 @@ func TestAMeshTimeLeavesOutTheClocksCorrections(t *testing.T) {
 	op.On(record.Clock{Now: minute(0), Corrected: minute(500) - minute(0)})
 	if h.do(minute(500), op); h.state.Deadline() != minute(10) {
 		t.Errorf("the deadline is %d, want %d", h.state.Deadline(), minute(10))
+	}
+}
+
+func TestTheLatestDeadlineIsKeptExactly(t *testing.T) {
+	h := newHost(1)
+	for _, op := range []record.Op{until(set("a"), math.MaxInt64), expireAt(math.MaxInt64 - 1), expireAt(math.MaxInt64)} {
+		h.do(minute(0), op)
+		if got := record.ReadState(wire.NewReader(h.state.Append(nil))).Deadline(); got != op.Delta {
+			t.Errorf("the deadline is %d, want %d", got, op.Delta)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -47,7 +48,7 @@ type end struct {
 }
 
 // archived is the deadline of a cell that has gone to the history, and stays only to keep the version from falling.
-const archived = forever
+const archived = math.MaxInt64
 
 func (l *life) isMarked() bool   { return l != nil && l.end.marks != 0 }
 func (l *life) isArchived() bool { return l != nil && l.end.deadline == archived }
@@ -175,7 +176,7 @@ const (
 
 func (s *Sibling) lifeParts() (parts uint64) {
 	l := s.life
-	first := len(l.timers) == 1 && l.timers[0] == firstTimer(s.base.dot, l.timers[0].deadline, l.timers[0].setting) && l.timers[0].deadline != replaced
+	first := len(l.timers) == 1 && l.timers[0] == firstTimer(s.base.dot, l.timers[0].deadline, l.timers[0].setting) && l.timers[0].deadline > 0
 	for i, has := range [...]bool{first, l.isMarked(), l.step != 0, l.births != nil, len(l.timers) > 0 && !first, l.lift != 0, len(l.pins) > 0, l.earlier != ""} {
 		if has {
 			parts |= hasFirstTimer << i

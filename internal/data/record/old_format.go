@@ -225,7 +225,6 @@ func (c *Coder) readOldLife(r *wire.Reader, s *oldSibling) {
 			t.deadline = forever
 		case running:
 			t.readDeadline(r, s.Stamp)
-			t.deadline = min(t.deadline, forever-1)
 		default:
 			r.Fail()
 		}

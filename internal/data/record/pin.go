@@ -77,7 +77,7 @@ func (p *pin) beats(by signer) bool { return by.stamp < p.values && p.covers(by)
 func (ps pins) overrule(t timer) timer {
 	for _, p := range ps {
 		kept := cmp.Or(p.timer.deadline, forever)
-		sooner := t.deadline < kept && (p.kind == afterEdit || t.deadline <= p.counted)
+		sooner := compareDeadlines(t.deadline, kept) < 0 && (p.kind == afterEdit || t.deadline <= p.counted)
 		if p.covers(t.by) && (p.kind == afterRetime || sooner) {
 			t.deadline, t.setting = kept, p.timer.setting
 		}
@@ -146,7 +146,7 @@ func (ps pins) join(other pins) pins {
 
 // outlasts takes two timers from longest.
 func (t timer) outlasts(other timer) bool {
-	return cmp.Or(cmp.Compare(cmp.Or(t.deadline, forever), cmp.Or(other.deadline, forever)), cmp.Compare(t.setting, other.setting)) > 0
+	return cmp.Or(compareDeadlines(cmp.Or(t.deadline, forever), cmp.Or(other.deadline, forever)), cmp.Compare(t.setting, other.setting)) > 0
 }
 
 // floor is the highest of ps. A write that leaves them is stamped no lower.

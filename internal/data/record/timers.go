@@ -2,7 +2,6 @@ package record
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -26,7 +25,10 @@ type timer struct {
 	by       signer // of the change that gave it; zero for the first, and once it is replaced
 }
 
-const replaced, forever = 0, math.MaxInt64
+const replaced, forever = 0, -1
+
+// compareDeadlines puts replaced before all others, and forever after.
+func compareDeadlines(a, b int64) int { return cmp.Compare(uint64(a), uint64(b)) }
 
 func compareTimers(a, b timer) int {
 	return cmp.Or(CompareDots(a.birth, b.birth), cmp.Compare(a.origin, b.origin))
@@ -37,7 +39,7 @@ func firstTimers(birth frontier.Dot, op *Op) timers {
 	if op.Timing.Rule() != At {
 		return nil
 	}
-	return timers{firstTimer(birth, min(op.Delta, forever-1), op.setting)}
+	return timers{firstTimer(birth, op.Delta, op.setting)}
 }
 
 func firstTimer(birth frontier.Dot, deadline int64, setting uint16) timer {
@@ -49,7 +51,7 @@ func (ts timers) join(other timers) timers {
 		return ts
 	}
 	all := sortedTogether(ts, other, func(a, b timer) int {
-		return cmp.Or(compareTimers(a, b), cmp.Compare(b.changes, a.changes), cmp.Compare(a.deadline, b.deadline))
+		return cmp.Or(compareTimers(a, b), cmp.Compare(b.changes, a.changes), compareDeadlines(a.deadline, b.deadline))
 	})
 	return slices.CompactFunc(all, func(a, b timer) bool { return compareTimers(a, b) == 0 })
 }
@@ -73,7 +75,7 @@ func (ts timers) changed(births []frontier.Dot, op *Op, w Write) timers {
 	}
 	own := timer{birth: births[0], origin: w.Dot.Origin, changes: 1, deadline: forever, by: op.signer(w)}
 	if op.Timing.Rule() == At {
-		own.deadline, own.setting = min(op.Delta, forever-1), op.setting
+		own.deadline, own.setting = op.Delta, op.setting
 	}
 	own.by.stamp = max(own.by.stamp, op.Floor)
 	if op.Cond == IfDeadline { // a chore, which keeps the app's name
@@ -109,7 +111,7 @@ func (ts timers) longest(births []frontier.Dot, pinned pins) (longest timer) {
 		if t.deadline == replaced || !slices.Contains(births, t.birth) {
 			continue
 		}
-		if t = pinned.overrule(t); t.deadline > longest.deadline {
+		if t = pinned.overrule(t); compareDeadlines(t.deadline, longest.deadline) > 0 {
 			longest = t
 		}
 	}

@@ -77,6 +77,10 @@ func (s State) stringVersion(v *view) string {
 			places = append(places, a.place(&top))
 		}
 	}
+	if s.HasHead() { // its writes take the place of the cells that they beat
+		head, _, _ := s.headTop()
+		places = append(places, string(appendSorting(nil, uint64(head.stamp), uint64(head.dot.Origin), head.dot.Seq))+s.headVersion())
+	}
 	slices.Sort(places)
 	slices.Reverse(places)
 	return string(top.appendPrefix(nil)) + placedMark + strings.Join(places, "_")

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -147,21 +148,21 @@ func (v *view) retime(l *lifeView, all pins) {
 	}
 }
 
-// hasEnded reports whether the marks on the cells of l say all that its deadline does. If a merge
-// has brought a cell with none, or one that may have been written past that deadline, a host must look again.
+// hasEnded reports whether the marks on the cells of l say all that its deadline does. A host must look again if a merge has
+// brought a cell with none. So it must if one may have been written past the deadline, until a single record has archived them all.
 func (v *view) hasEnded(l *lifeView) bool {
-	passed, onlyHusks := false, true
+	var notice frontier.Dot
+	passed, late, apart, onlyHusks := false, false, false, true
 	for c := range v.cellsOf(l) {
 		if !c.Sibling.life.isMarked() {
 			return false
 		}
-		marked := c.Sibling.life.end.deadline
-		if marked > l.timer.deadline && c.Stamp >= l.timer.deadline && !c.isHusk() {
-			return false
-		}
-		passed, onlyHusks = passed || Due(l.timer.deadline, marked), onlyHusks && c.isHusk()
+		mark := c.Sibling.life.end
+		notice = cmp.Or(notice, mark.notice)
+		passed, late = passed || Due(l.timer.deadline, mark.deadline), late || Due(l.timer.deadline, c.Stamp)
+		apart, onlyHusks = apart || mark.notice != notice, onlyHusks && c.isHusk()
 	}
-	return passed || onlyHusks
+	return passed && !(late && apart) || onlyHusks
 }
 
 // applyPins finds the cells that are writes in doubt, and have been overruled.
@@ -309,7 +310,7 @@ func (v *view) due() (due int64) {
 	}
 	for i := range v.cells {
 		if c := &v.cells[i]; c.shows() && c.life.timer.deadline != 0 {
-			due = min(cmp.Or(due, forever), c.life.timer.deadline)
+			due = min(cmp.Or(due, math.MaxInt64), c.life.timer.deadline)
 		}
 	}
 	return due

@@ -159,7 +159,7 @@ func (v *view) overwritten(op *Op, w Write) Sibling {
 			return next
 		}
 	case At:
-		next.life = timedLife(firstTimer(w.Dot, min(op.Delta, forever-1), op.setting))
+		next.life = timedLife(firstTimer(w.Dot, op.Delta, op.setting))
 		return next
 	case passed:
 		l.last = expired

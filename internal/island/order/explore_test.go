@@ -127,7 +127,7 @@ func (x *islands) do(at, now int, ops ...record.Op) {
 // Increments and deletes get none, since those count on, or beat, any island's earlier write.
 func afterDoubt(now int64) session.Turn {
 	overwrites := session.Overwrites(nil).With(mergedKey, now).WithValue(mergedKey, now)
-	return session.Turn{Session: uint64(now), At: now, Ceiling: now + 1800, Life: 2400, Overwrites: overwrites, Left: session.Moves{{Key: 2, Floor: now}}}
+	return session.Turn{Session: uint64(record.Digest(now).With(1)), At: now, Ceiling: now + 1800, Life: 2400, Overwrites: overwrites, Left: session.Moves{{Key: 2, Floor: now}}}
 }
 
 func timed(op record.Op, deadline int) record.Op {

@@ -69,11 +69,11 @@ func (r reclaiming) Cleared(records frontier.Frontier) bool {
 	return r.n.roll.Cleared(records) && len(r.n.mesh.MayReturn()) == 0
 }
 
+func (r reclaiming) Census() (here, away []string) { return r.n.census() }
+
 func (r reclaiming) Start() frontier.Dot                   { return r.host.Opening.Start }
 func (r reclaiming) Vouched() map[string]frontier.Frontier { return r.n.roll.Vouched() }
 func (r reclaiming) Vouches(claimed []string) bool         { return r.n.vouches(claimed) }
-
-func (r reclaiming) Census() (here, away []string) { return r.n.census() }
 
 func (r reclaiming) Write(deadline time.Duration, ops []record.Op, done func()) {
 	r.n.front.Write(r.n.steppedAt, &order.Request{Ops: ops, Deadline: deadline, Done: func(order.Outcome) { done() }})

@@ -110,7 +110,7 @@ func TestAWriteOverMuchExpiredDataRunsAndKeepsItForARenewal(t *testing.T) {
 	}
 }
 
-// A carried file gives the other site a newer collection, though no node has left since the member's first shelf.
+// A carried file gives the other site a newer collection.
 func TestAMemberRenewedAfterACarriedFileOutlastsItsSecondExpiry(t *testing.T) {
 	x, problem := tell(strings.Split("a parts; a put hash f; "+expiresAtA+"a put hash f; a put hash g; a packs; b meets a; b EXPIRE 999; "+
 		expiresAtA+"a put hash f; a meets b; a tidies", ";"))

@@ -23,3 +23,9 @@ A model-run tester of this fix found the same loss in sets and sorted sets, if s
 **Test.** `TestAnUnseenMemberOutlastsADelBesideItsOwnSitesRenewal` failed without it. The case is `record/del-and-far-renewal-erase-unseen-members`.
 
 **Cost.** After a removal or a new deadline, a head has its live records twice. As beside an add, a member of the spared records comes back even if the deleting side had got it. That is open, in sets and sorted sets: `TestOpenADeletedMemberFromACutMergeComesBackWithARenewal`.
+
+## Since lives
+
+With [lives](../decisions/lives-of-collections.md), a removal names only the records that its host holds, and the host removes the rows that have come ahead of theirs. The unseen members stay, and the seen ones do not come back. An end judges no row. `TestADelInACutMergeTakesJustTheMembersThatItShowed` and `TestAnExpiryInACutMergeMakesNoConflictOfTheMembersToCome` failed before.
+
+**Left.** If the collection has over 10,000 members, the unseen ones are still conflicts (`TestADelOfALargeCollectionInACutMergeLeavesNoMemberAndLosesNone`).

@@ -1,4 +1,4 @@
-# A renewal adds a field's old conflict to its count (open)
+# A renewal adds a field's old conflict to its count
 
 **Found by** a model-run tester of [the fix that chooses which counts wake](expired-field-joined-a-new-count.md), with random histories of three splits.
 
@@ -8,6 +8,6 @@ A count can also be left out. If both the 100 and the 5 expire in the first spli
 
 **Cause.** From reading, and not traced: the loser is kept as a [dormant count](../decisions/dormant-counts.md), and a renewal wakes the first that comes back. Any other must be one that the renewing side had and had never seen expire.
 
-**Fix.** None was tried.
+**Fix.** With [lives](../decisions/lives-of-collections.md), the old conflict belongs to a life that nobody has renewed.
 
-**Test.** The open case `types/renewal-wakes-a-fields-old-conflict` shows the first story. The second has no test.
+**Test.** `TestARenewalBringsBackOnlyTheCountThatItSaw` has both stories, and failed before. The case `expiry/renewal-wakes-a-fields-old-conflict` has the first.

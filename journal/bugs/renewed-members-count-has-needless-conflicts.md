@@ -1,4 +1,4 @@
-# A renewed member's count has needless conflicts (open)
+# A renewed member's count has needless conflicts
 
 **Found by** the author of [dormant counts](../decisions/dormant-counts.md), in random histories.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Each parting keeps a window, and a renewal wakes only the one that it renewed. The case of three sites was not traced.
 
-**Fix.** None was tried.
+**Fix.** With [lives](../decisions/lives-of-collections.md), a count that has expired stays in its row under its own life. A renewal brings back only the life that it saw.
 
-**Test.** `TestOpenARenewedMembersCountHasNeedlessConflicts` shows both. A count that is only a conflict, and not in the total, is known from the author's histories, and has no test of its own.
+**Test.** `TestARenewalBringsBackOnlyTheCountThatItSaw` has both stories, and an edit that passed for a renewal after two changes of deadline. `TestASlidingLimiterOnAHashHasJustTheIncrementsThatWereRenewed` runs random limiters. Before the fix, those listed increments that belonged in the total, and brought back one that had expired.

@@ -11,3 +11,5 @@
 **Test.** `TestARenewalBringsBackWhatHasExpiredAtEachOfTwoSites`, and `TestARenewedHashThatWasEmptiedBringsNothingBack` for the other case.
 
 **Cost.** None in bytes. A head sets only 16 ranges apart, and past those the order can still matter: with 20 more islands, the field is in neither the hash nor its history (`TestOpenARenewedHashLacksAFieldAfterTwentyIslandsHaveMerged`).
+
+**Since [lives](../decisions/lives-of-collections.md),** each cell names its life, so a head has no ranges to set apart. `TestARenewedHashHasTheFieldsOfAnyNumberOfIslands` has 3, 20 and 50 other islands. The last two failed before.

@@ -13,3 +13,5 @@
 **Left.** The new head does not say when the delete was. So the field also survives another app's later `DEL`, if the hash is made again before the merge, as in 0.4.0 (`TestOpenAFieldSetAfterADoubtOutlastsAnotherAppsLaterDelete`).
 
 **Cost.** A larger pin. Not measured.
+
+**Since [lives](../decisions/lives-of-collections.md),** a removal keeps its time and its writer, and the time of the last `DEL` that has followed it. So the later `DEL` beats the field. `TestAFieldSetAfterADoubtLosesToAnotherAppsLaterDelete` failed before.

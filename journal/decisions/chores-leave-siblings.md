@@ -1,5 +1,7 @@
 # A chore leaves a key's siblings as they are
 
+[Lives](lives-of-collections.md) have replaced this design.
+
 **Problem.** Three sites write one collection, and then meet in each of the six orders, with the host's tidying in between. In 26 of 1,500 random histories the orders gave different members or deadlines. The join was not at fault: the same records give one result in any order. The chores were, since they wrote records that depended on who had met so far.
 
 Two other bugs had the same cause: a dismissed score came back, and a replaced value was listed.

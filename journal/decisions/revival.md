@@ -1,5 +1,7 @@
 # A renewed collection comes back with all that expired since
 
+[Lives](lives-of-collections.md) have replaced this design.
+
 **Problem.** A collection expires in the north while the south renews it. The south's head names only the records that it has seen. But a row has one write for each log, so whatever the north has written since has taken the place of those. The collection came back in part.
 
 | Option | Verdict |

@@ -30,6 +30,9 @@ func RestoreLoserOp(key, version []byte) Op {
 // Replaces reports whether op came from ReplaceOp.
 func (op Op) Replaces() bool { return op.Kind == Restore && op.Delta == fromBackup }
 
+// DropsReplaced reports whether a Restore keeps no conflict of the value that it replaces.
+func (op *Op) DropsReplaced() bool { return op.Cond != Always && op.Delta != reorders }
+
 // Resolve runs a Restore or a Dismiss as the write w, with results like Apply's.
 // A replacing op needs nothing in archived.
 func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden []Sibling, r Result) {
@@ -47,7 +50,7 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 	case op.Cond == IfVersion && !s.atVersion(op.Value):
 		return s, nil, Result{Status: Outdated}
 	case op.Kind == Restore:
-		next, hidden = s.restore(loser, op, op.Cond != Always && op.Delta != reorders, displaced, w)
+		next, hidden = s.restore(loser, op, op.DropsReplaced(), displaced, w)
 		if i := slices.IndexFunc(next.siblings, func(a Sibling) bool { return a.Dot == w.Dot }); op.Delta == reorders && i >= 0 {
 			s.keepDeadline(&dismissal.base, &next.siblings[i])
 		}

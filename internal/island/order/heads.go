@@ -116,6 +116,20 @@ func (s *sequencer) runOnHead(st *step, state record.State, w record.Write) reco
 	return result
 }
 
+// restoreOverHead runs a Restore that drops a collection. The members would otherwise lose to its value, and be conflicts.
+func (s *sequencer) restoreOverHead(st *step, state record.State) record.Result {
+	start, head := s.mark(), s.livingHead
+	if result := s.resolve(st); result.Status != record.Applied {
+		return result
+	}
+	s.takeBack(start)
+	next, hidden := s.removed(st, state, &head, s.write(st.writer))
+	s.add(st.op.Key, next, hidden)
+	unchecked := *st
+	unchecked.op.Cond = record.Derived
+	return s.resolve(&unchecked)
+}
+
 // removed is the state that the next record makes, if that deletes a collection.
 func (s *sequencer) removed(st *step, state record.State, head *record.Head, w record.Write) (next record.State, hidden []record.Sibling) {
 	unheld := record.Unheld{Records: s.unheld(st.op.Key, head)}

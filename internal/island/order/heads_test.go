@@ -80,3 +80,35 @@ func TestADelOfALargeCollectionInACutMergeLeavesNoMemberAndLosesNone(t *testing.
 		t.Errorf("the conflicts are %.20q", a.losers(0))
 	}
 }
+
+func TestARestoreThatNamesACollectionsVersionDropsItsMembers(t *testing.T) {
+	for named, want := range map[bool]string{true: "", false: "2"} {
+		x, _ := tell(strings.Split("b put string; a put hash f; a meets b; a tidies", ";"))
+		a := x.sites["a"]
+		info := a.store.Inspect(mergedKey)
+		op := record.Op{Kind: record.Restore, Key: mergedKey, Match: []byte(info.Conflicts[0].Version)}
+		if named {
+			op = record.RestoreIfOp(mergedKey, []byte(info.Version), op.Match)
+		}
+		if (Site{a.site}).Run(x.now, 0, []record.Op{op}); string(a.store.Inspect(mergedKey).Value) != "1" || a.losers(0) != want {
+			t.Errorf("named %v: the key has %q, and the conflicts %q", named, a.store.Inspect(mergedKey).Value, a.losers(0))
+		}
+	}
+}
+
+// No life is dropped until the head is full.
+func TestAHeadThatIsFullOfExpiredLivesRefusesOnlyUntilTheyAreDropped(t *testing.T) {
+	now := int64(1000)
+	s := newSite(1, &now)
+	for n := 0; s.veto == record.Applied; n++ {
+		s.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
+		if s.onRow(record.TypeHash, record.Set, fmt.Sprint(n)); s.told > MaxToldBytes || n > 2000 {
+			t.Fatalf("after %d lives, the write has the results %v", n, s.results)
+		}
+	}
+	s.do(record.Op{Kind: record.End, Key: mergedKey})
+	s.tidyAll(&record.Holders{Here: s.held})
+	if s.onRow(record.TypeHash, record.Set, "a"); s.veto != record.Applied || len(contents(t, s.store)) != 1 {
+		t.Errorf("the veto is %v", s.veto)
+	}
+}

@@ -102,7 +102,9 @@ func (s *sequencer) closeRows() {
 		s.add(op.Key, o.state, nil)
 		return
 	}
-	if e.Adds && o.state.Worn() {
+	if e.Adds && o.state.Worn() && o.head.MayBeIdle() { // it has room again once those lives are dropped
+		s.veto = record.Unmerged
+	} else if e.Adds && o.state.Worn() {
 		s.tooLarge()
 	}
 	e.Event, e.Now = o.event, s.clock.Now

@@ -395,7 +395,9 @@ func (s *sequencer) restore(st *step) record.Result {
 	if s.stamp = s.turns.admit(&st.op, state); s.turns.late {
 		return record.Result{}
 	}
-	s.claim(st)
+	if s.claim(st); state.HasHead() && s.livingHead.Exists && st.op.DropsReplaced() {
+		return s.restoreOverHead(st, state)
+	}
 	return s.resolve(st)
 }
 

@@ -6,7 +6,7 @@
 - Chores wrote verdicts, such as "empty" or "lost", which a third island could prove wrong.
 - After a cut merge, a head spoke for rows that had not come.
 
-Each patch had brought new bugs. By the end, an extent had 16 fields.
+Each patch had brought new bugs. By the end, an extent had 17 fields.
 
 **Design.** The model in `test/lives` has it, and [the manual](../../docs/internals/data.md#lives-of-a-collection) describes the product. Each cell names the life that it was written in. A head has only facts that grow: births, timers, ends, removals, and each type's highest rank. A row's fate is a function of those. This entry says where the product differs from the first model, and why.
 
@@ -59,7 +59,7 @@ The model's explorer, on the real sequencer and store, found all but the first t
 
 ## Cost
 
-BENCH
+BENCH_TABLE
 
 A `DEL` after a cut merge looks at up to 10,000 members. In a larger collection, the members from the missing records become conflicts, as before.
 

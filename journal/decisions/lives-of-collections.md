@@ -59,7 +59,18 @@ The model's explorer, on the real sequencer and store, found all but the first t
 
 ## Cost
 
-BENCH_TABLE
+A host's whole work on one command, with its store's. These are three alternating runs of `BenchmarkMembers`, cut to 100,000 members, and of `BenchmarkSmallCollections`. The machine was crowded, so only the ratios count.
+
+| Command | Before, µs | With lives, µs | Allocations | Memory |
+|---|---|---|---|---|
+| `HSET` of a field | 12 to 14 | 21 to 26 | 19, now 34 | 118 B a member, now 126 |
+| `HDEL` | 17 to 20 | 25 to 31 | 32, now 38 | |
+| `HSET` of a new hash | 12 to 14 | 24 to 27 | 16, now 33 | 571 B a key, now 761 |
+| `SADD` and `SREM` of a set's only member, with no drop | 17 to 21 | 52 to 70 | 34, now 113 | |
+
+The first build took 33 µs for `HSET`, and 111 µs for that set, when a head kept eight lives.
+
+A batch with one `HSET` had 95 bytes. It had 160 in the first build, and has 130 since a head names no origin, rank or writer twice. The table is from before that change.
 
 A `DEL` after a cut merge looks at up to 10,000 members. In a larger collection, the members from the missing records become conflicts, as before.
 

@@ -214,7 +214,7 @@ func (s *oldSibling) convertedHead() Sibling {
 	}
 	said := word{h.view(), h.Sure, step{count: e.live.Union(e.deleted).Union(e.expired).Len() + 1}}
 	said.timed = s.deed == wroteTimed
-	value := encodeHead(&said, &h.facts, s.Stamp)
+	value := encodeHead(&said, &h.facts, s.Write)
 	return Sibling{Write: s.Write, base: base{dot: s.base.dot, stamp: s.base.stamp, kind: kind, exists: true, value: value}, ties: s.ties}
 }
 

@@ -10,7 +10,7 @@ import (
 // The siblings that are no strings have a value that only these files read:
 //
 //	value   = headMark, role, and for a head: word, origins, tops, lives, removals, and any from before format 8
-//	word    = event, flags, the step's count and log; if a flag says so: deadline, setting, due
+//	word    = event, flags, the step's count; by the flags: its log, and deadline, setting, due
 //	tops    = top, its signer, pins, a bit for each type that has a top, and those, each with a signer unless it is top
 //	life    = kind, flags, births, signer, records, latest, wrote; by the flags: timers, passed, pinned, notice, idle, adopts
 //	removal = kind, form, dot, signer, lives, held, lacked, under, again
@@ -77,6 +77,7 @@ const (
 	wordSure
 	wordSetTimed
 	wordHasTimes
+	wordHasLog
 )
 
 const (
@@ -95,17 +96,30 @@ const (
 type headCoder struct {
 	*Coder
 	stamp int64
+	// Most ranks and signers of a head are the same as the last.
+	rank rank
+	by   signer
 }
 
-// encodeHead gives the value of a head that is stamped so.
-func encodeHead(w *word, f *facts, stamp int64) []byte {
-	c := headCoder{appenders.Get().(*Coder), stamp}
+func headReader(r *wire.Reader, of *Sibling) *headCoder {
+	return &headCoder{Coder: &Coder{Origins: ReadTable(r), Own: of.Dot}, stamp: of.Stamp}
+}
+
+// encodeHead gives the value of the head that a write makes.
+func encodeHead(w *word, f *facts, by Write) []byte {
+	c := headCoder{Coder: appenders.Get().(*Coder), stamp: by.Stamp}
 	defer appenders.Put(c.Coder)
 	c.Origins.reset()
+	c.Own = by.Dot
+	defer func() { c.Own = frontier.Dot{} }()
+	isCopy := w.step.log != by.Dot.Origin
 	hasTimes := w.deadline != 0 || w.due != 0
 	b := append(append(make([]byte, 0, 96), headMark...), byte(isHead), byte(w.event))
-	b = wire.AppendUint(b, flag(w.exists, wordExists)|flag(w.sure, wordSure)|flag(w.timed, wordSetTimed)|flag(hasTimes, wordHasTimes))
-	if b = wire.AppendFixed(wire.AppendUint(b, w.step.count), uint64(w.step.log)); hasTimes {
+	b = wire.AppendUint(b, flag(w.exists, wordExists)|flag(w.sure, wordSure)|flag(w.timed, wordSetTimed)|flag(hasTimes, wordHasTimes)|flag(isCopy, wordHasLog))
+	if b = wire.AppendUint(b, w.step.count); isCopy {
+		b = wire.AppendFixed(b, uint64(w.step.log))
+	}
+	if hasTimes {
 		b = wire.AppendInt(wire.AppendUint(wire.AppendInt(b, w.deadline), uint64(w.setting)), w.due-w.deadline)
 	}
 	start := len(b)
@@ -132,7 +146,10 @@ func cutWord(r *wire.Reader, a *Sibling) (w word) {
 	w.kind, w.event = a.base.kind, Event(r.Byte())%Events
 	flags := r.Uint()
 	w.exists, w.sure, w.timed = flags&wordExists != 0, flags&wordSure != 0, flags&wordSetTimed != 0
-	if w.step = (step{r.Uint(), frontier.Origin(r.Fixed())}); flags&wordHasTimes != 0 {
+	if w.step = (step{r.Uint(), a.Dot.Origin}); flags&wordHasLog != 0 {
+		w.step.log = frontier.Origin(r.Fixed())
+	}
+	if flags&wordHasTimes != 0 {
 		w.deadline, w.setting = r.Int(), uint16(r.Uint())
 		w.due = w.deadline + r.Int()
 	}
@@ -146,7 +163,7 @@ func cutWord(r *wire.Reader, a *Sibling) (w word) {
 func readTops(a *Sibling) (f facts) {
 	r := wire.NewReader(a.base.value)
 	cutWord(r, a)
-	headCoder{&Coder{Origins: ReadTable(r)}, a.Stamp}.readTops(r, &f)
+	headReader(r, a).readTops(r, &f)
 	return f
 }
 
@@ -154,7 +171,7 @@ func readTops(a *Sibling) (f facts) {
 func readHead(a *Sibling) (w word, f facts) {
 	r := wire.NewReader(a.base.value)
 	w = cutWord(r, a)
-	c := headCoder{&Coder{Origins: ReadTable(r)}, a.Stamp}
+	c := headReader(r, a)
 	c.readTops(r, &f)
 	f.lives, f.removals = readEach(r, c.readLife), readEach(r, c.readRemoval)
 	if r.Len() > 0 {
@@ -176,8 +193,8 @@ func readEach[T any](r *wire.Reader, read func(*wire.Reader) T) []T {
 	return items
 }
 
-func (c headCoder) appendTops(b []byte, f *facts) []byte {
-	b = c.appendPins(c.appendSigner(c.appendRank(b, f.top), f.topBy, c.stamp), f.pins, c.stamp)
+func (c *headCoder) appendTops(b []byte, f *facts) []byte {
+	b = c.appendPins(c.appendBy(c.appendRank(b, f.top), f.topBy), f.pins, c.stamp)
 	var present uint64
 	for t, top := range f.tops {
 		present |= flag(top != rank{}, 1<<t)
@@ -188,7 +205,7 @@ func (c headCoder) appendTops(b []byte, f *facts) []byte {
 			b = c.appendRank(b, top)
 		}
 		if f.isSigned(Type(t)) {
-			b = c.appendSigner(b, f.topsBy[t], c.stamp)
+			b = c.appendBy(b, f.topsBy[t])
 		}
 	}
 	return b
@@ -199,22 +216,22 @@ func (f *facts) isSigned(t Type) bool {
 	return t != TypeString && f.tops[t] != rank{} && f.tops[t] != f.top
 }
 
-func (c headCoder) readTops(r *wire.Reader, f *facts) {
-	f.top, f.topBy, f.pins = c.readRank(r), c.readSigner(r, c.stamp), c.readPins(r, c.stamp)
+func (c *headCoder) readTops(r *wire.Reader, f *facts) {
+	f.top, f.topBy, f.pins = c.readRank(r), c.readBy(r), c.readPins(r, c.stamp)
 	present := r.Uint()
 	for t := range f.tops {
 		if present&(1<<t) != 0 {
 			f.tops[t] = c.readRank(r)
 		}
 		if f.isSigned(Type(t)) {
-			f.topsBy[t] = c.readSigner(r, c.stamp)
+			f.topsBy[t] = c.readBy(r)
 		} else if t != 0 && f.tops[t] != (rank{}) {
 			f.topsBy[t] = f.topBy
 		}
 	}
 }
 
-func (c headCoder) appendLife(b []byte, l *headLife) []byte {
+func (c *headCoder) appendLife(b []byte, l *headLife) []byte {
 	b = wire.AppendUint(append(b, byte(l.kind)), flag(l.shows, lifeShows)|flag(l.leapt, lifeLeapt)|flag(len(l.timers) > 0, lifeHasTimers)|
 		flag(l.passed != 0, lifeHasPassed)|flag(l.pinned != 0, lifeIsPinned)|flag(l.noticed(), lifeHasNotice)|
 		flag(len(l.idle) > 0, lifeHasIdle)|flag(len(l.adopts) > 0, lifeAdopts))
@@ -222,7 +239,7 @@ func (c headCoder) appendLife(b []byte, l *headLife) []byte {
 	for _, birth := range l.births {
 		b = c.appendRank(b, birth)
 	}
-	b = c.appendSigner(b, l.begunBy, c.stamp)
+	b = c.appendBy(b, l.begunBy)
 	if b = wire.AppendInt(c.appendRank(c.appendRecords(b, l.records), l.latest), l.wrote-c.stamp); len(l.timers) > 0 {
 		b = c.appendTimers(b, l.timers, l.names(), c.stamp)
 	}
@@ -244,7 +261,7 @@ func (c headCoder) appendLife(b []byte, l *headLife) []byte {
 	return b
 }
 
-func (c headCoder) readLife(r *wire.Reader) (l headLife) {
+func (c *headCoder) readLife(r *wire.Reader) (l headLife) {
 	l.kind = Type(r.Byte())
 	flags := r.Uint()
 	l.shows, l.leapt = flags&lifeShows != 0, flags&lifeLeapt != 0
@@ -254,7 +271,7 @@ func (c headCoder) readLife(r *wire.Reader) (l headLife) {
 	if len(l.births) == 0 || l.kind >= Types || flags >= lifeUnknown {
 		r.Fail()
 	}
-	l.begunBy = c.readSigner(r, c.stamp)
+	l.begunBy = c.readBy(r)
 	if l.records, l.latest, l.wrote = c.readRecords(r), c.readRank(r), c.stamp+r.Int(); flags&lifeHasTimers != 0 {
 		l.timers = c.readTimers(r, l.names(), c.stamp)
 	}
@@ -276,14 +293,14 @@ func (c headCoder) readLife(r *wire.Reader) (l headLife) {
 	return l
 }
 
-func (c headCoder) appendRemoval(b []byte, d *removal) []byte {
-	b = c.appendSigner(c.appendAnyDot(append(b, byte(d.kind), byte(d.form)<<1|byte(flag(d.forSet, 1))), d.dot), d.by, c.stamp)
+func (c *headCoder) appendRemoval(b []byte, d *removal) []byte {
+	b = c.appendBy(c.appendAnyDot(append(b, byte(d.kind), byte(d.form)<<1|byte(flag(d.forSet, 1))), d.dot), d.by)
 	return wire.AppendInt(c.appendRank(c.appendRecords(c.appendRecords(c.appendRecords(b, d.lives), d.held), d.lacked), d.under), d.again)
 }
 
-func (c headCoder) readRemoval(r *wire.Reader) removal {
+func (c *headCoder) readRemoval(r *wire.Reader) removal {
 	kind, form := Type(r.Byte()), r.Byte()
-	d := removal{kind: kind, form: removalForm(form >> 1), forSet: form&1 != 0, dot: c.readAnyDot(r), by: c.readSigner(r, c.stamp),
+	d := removal{kind: kind, form: removalForm(form >> 1), forSet: form&1 != 0, dot: c.readAnyDot(r), by: c.readBy(r),
 		lives: c.readRecords(r), held: c.readRecords(r), lacked: c.readRecords(r), under: c.readRank(r), again: r.Int()}
 	if d.kind >= Types || d.form >= removalForms {
 		r.Fail()
@@ -291,24 +308,56 @@ func (c headCoder) readRemoval(r *wire.Reader) removal {
 	return d
 }
 
-// appendAnyDot takes the zero Dot too.
-func (c *Coder) appendAnyDot(b []byte, d frontier.Dot) []byte {
-	return wire.AppendUint(wire.AppendUint(b, c.number(d.Origin)), d.Seq)
+// The first number of a dot or a rank. Greater ones give an origin.
+const zeroDot, lastRank, firstOrigin = 0, 1, 2
+
+func (c *headCoder) appendAnyDot(b []byte, d frontier.Dot) []byte {
+	if d == (frontier.Dot{}) {
+		return append(b, zeroDot)
+	}
+	return wire.AppendUint(wire.AppendUint(b, c.number(d.Origin)+firstOrigin), d.Seq)
 }
 
-func (c *Coder) readAnyDot(r *wire.Reader) frontier.Dot {
-	return frontier.Dot{Origin: c.origin(r, r.Uint()), Seq: r.Uint()}
+func (c *headCoder) readAnyDot(r *wire.Reader) frontier.Dot { return c.dotAfter(r, r.Uint()) }
+
+func (c *headCoder) dotAfter(r *wire.Reader, first uint64) frontier.Dot {
+	if first < firstOrigin {
+		return frontier.Dot{}
+	}
+	return frontier.Dot{Origin: c.origin(r, first-firstOrigin), Seq: r.Uint()}
 }
 
-func (c headCoder) appendRank(b []byte, r rank) []byte {
+func (c *headCoder) appendRank(b []byte, r rank) []byte {
+	if r == c.rank {
+		return append(b, lastRank)
+	}
+	c.rank = r
 	return wire.AppendInt(c.appendAnyDot(b, r.dot), c.stamp-r.stamp)
 }
 
-func (c headCoder) readRank(r *wire.Reader) rank {
-	return rank{dot: c.readAnyDot(r), stamp: c.stamp - r.Int()}
+func (c *headCoder) readRank(r *wire.Reader) rank {
+	if first := r.Uint(); first != lastRank {
+		c.rank = rank{dot: c.dotAfter(r, first), stamp: c.stamp - r.Int()}
+	}
+	return c.rank
 }
 
-func (c headCoder) appendRecords(b []byte, f frontier.Frontier) []byte {
+func (c *headCoder) appendBy(b []byte, by signer) []byte {
+	if b = wire.AppendBool(b, by != c.by); by == c.by {
+		return b
+	}
+	c.by = by
+	return c.appendSigner(b, by, c.stamp)
+}
+
+func (c *headCoder) readBy(r *wire.Reader) signer {
+	if r.Bool() {
+		c.by = c.readSigner(r, c.stamp)
+	}
+	return c.by
+}
+
+func (c *headCoder) appendRecords(b []byte, f frontier.Frontier) []byte {
 	b = wire.AppendUint(b, uint64(len(f)))
 	for _, r := range f {
 		b = wire.AppendUint(c.appendAnyDot(b, frontier.Dot{Origin: r.Origin, Seq: r.First}), r.Last-r.First)
@@ -316,7 +365,7 @@ func (c headCoder) appendRecords(b []byte, f frontier.Frontier) []byte {
 	return b
 }
 
-func (c headCoder) readRecords(r *wire.Reader) (f frontier.Frontier) {
+func (c *headCoder) readRecords(r *wire.Reader) (f frontier.Frontier) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		first := c.readAnyDot(r)
 		next := frontier.Range{Origin: first.Origin, First: first.Seq, Last: first.Seq + r.Uint()}

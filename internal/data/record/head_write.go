@@ -122,7 +122,7 @@ func (n *headWrite) state() (next State, hidden []Sibling) {
 	if n.replaces || last.role() != isHead {
 		head.base.dot, head.base.stamp = n.w.Dot, n.w.Stamp
 	}
-	head.base.kind, head.base.exists, head.base.value = max(n.Type, TypeHash), true, encodeHead(&said, &n.facts, n.w.Stamp)
+	head.base.kind, head.base.exists, head.base.value = max(n.Type, TypeHash), true, encodeHead(&said, &n.facts, n.w)
 	var room [2]Sibling
 	siblings := append(append(room[:0], n.strings...), head)
 	for _, birth := range n.tokens {

@@ -11,3 +11,5 @@
 **Test.** A story of `TestOnlyARenewalThatNoEndHasSeenKeepsACounter`, seen to fail.
 
 **Cost.** A look at the siblings of a counter that several islands have written and timed. Other keys pay nothing.
+
+**Since then,** a new count has its own deadline; see [lives](../decisions/lives.md) and `TestANewCountDoesNotEndWithAnOldOneAfterACutMerge`.

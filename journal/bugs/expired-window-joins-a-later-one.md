@@ -1,4 +1,4 @@
-# A limiter's expired window is added to one that the other side began later (open)
+# A limiter's expired window is added to one that the other side began later
 
 **Found by** a model-run tester, with limiters and plain splits: 16 to 24 of 1,500 keys. Release 0.4.0 has it too. Only strings do.
 
@@ -13,4 +13,6 @@
 
 **Left to try.** The tallies that are left out must stay [dormant](../decisions/dormant-counts.md) and count in the version. They need a window of their own too, or the south's next increment starts again under the same name.
 
-**Test.** The open case `types/expired-window-joins-a-later-one`.
+**Test.** `TestACountThatHasExpiredAddsNothingToTheOtherSidesNext`, and the case `expiry/expired-window-joins-a-later-one`.
+
+**Fixed** by [lives](../decisions/lives.md): each first count is a life with its own deadline.

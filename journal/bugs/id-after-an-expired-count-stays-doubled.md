@@ -1,4 +1,4 @@
-# An ID that ran after an expired count stays doubled (open)
+# An ID that ran after an expired count stays doubled
 
 **Found by** a model-run tester of merges, once in a fuzz of 2,000 keys on real processes. Seven scripted tries there did not repeat it.
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried.
 
 **Test.** `TestOpenAnIDCountsTwiceAfterAnExpiredCountUnderALaterFloor`. With equal floors the ID counts once.
+
+**Fixed** by [lives](../decisions/lives.md): a note names its tally. The test is now `TestAnIDCountsOnceAfterAnExpiredCountUnderALaterFloor`.

@@ -19,3 +19,7 @@
 The open test had the renewal go through the node that had confirmed the `DEL`. That cannot happen: such a node shows the `DEL` to the renewal. It takes a session that has moved, and the test now has one.
 
 A trial left the session's former nodes out of the pin, so that only its own name counted. The `DEL` then won. But 592 pairs of writes with a token, and 12 of the Go client's, lost the session's later write. A connection has no name until it takes a token, which may be after `UNCERTAIN`. Its script's `DEL` and another app's then leave the same state, and need different winners. Naming every connection would add 8 bytes to each request and 6 to each value, and was not built.
+
+## Pins name their write
+
+Since [lives](../decisions/lives.md#pins), a write through the session's node loses only if neither it nor the write in doubt had a token. `TestARenewalAfterADoubtUndoesNoOtherAppsWriteThroughItsNode` failed in all six stories before.

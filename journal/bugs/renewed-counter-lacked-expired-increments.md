@@ -13,3 +13,5 @@
 **Cost.** It needs feature level 2. A counter that has expired before is larger in memory, in the log and on links. With one host its state has 41 bytes instead of 33, and 46 while a node is away. Each further parting adds about 5 until all are back. The time of an increment was not measured.
 
 **Still open.** While one node stays away, a key keeps the windows of 32 partings. A renewal of one in between still lacks those increments: `TestOpenARenewedCountLacksIncrementsAfterDozensOfPartings`. And [an idle key](../decisions/dormant-counts.md#an-idle-key) is a conflict after a change of host: `TestOpenAnIdleRenewedCounterLosesToANewHostsCount`.
+
+**Since then,** [lives](../decisions/lives.md) have fixed that. `TestARenewedCountOutlastsOtherPartings` has those partings, and `TestAnIdleRenewedCounterAddsToANewHostsCount` a change of host.

@@ -13,3 +13,5 @@
 **Cost.** None on the path of a write. During a pass, the host remembers the dots of the notes that it has added.
 
 **Left.** A ledger is full after about 5,000 different minutes with resends.
+
+**Since then,** corrections may take a ledger to four times the size at which commands are refused. `TestAStockTakesBackResendsOfThousandsOfMinutes` left 7,096 units of 13,000 before.

@@ -29,3 +29,7 @@
 | Longest token | 2,911 characters | 7,519 |
 
 That only moves the limit, and the client would send such a token with each call for good. It was not kept. No bounded token tells all sets of keys apart. So for some key, the next island gets the same bytes whether its `DEL` must beat a `SET` from that time, or must beat nothing.
+
+## The filter has gone
+
+A token now names 128 doubts. Past that it takes the side that undoes no other app's write: its next write waits for the floor, and pins nothing. `TestATokenWithThousandsOfDoubtsUndoesNoOtherAppsWrite` failed in all three stories with the filter.

@@ -13,3 +13,5 @@
 **Cost.** About 25 bytes in the group's row, and 12 in the requests of a node that has doubted the stream.
 
 **Left,** since [other promises](../decisions/groups-in-a-merge.md) ask for it. An uncertain `XACK` still counts after a later claim, as either side's must. A `DELCONSUMER` spares what an uncertain read has delivered, or that entry would never be handed out.
+
+**Since then,** a delivery and a `DELCONSUMER` [pin](../decisions/lives.md#pins) their rows, and the test excepts no pair. An entry that the uncertain read has handed out stays pending, so it can still be claimed.

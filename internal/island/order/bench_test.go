@@ -99,6 +99,28 @@ func BenchmarkCommands(b *testing.B) {
 	}
 }
 
+// BenchmarkLimiter counts on keys that have expired twice since they were last heard of everywhere.
+func BenchmarkLimiter(b *testing.B) {
+	now := int64(1e12)
+	s := newSite(1, &now)
+	s.Roll = wholeMesh{}
+	counts := make([]record.Op, 45)
+	for i := range counts {
+		counts[i] = record.Op{Kind: record.Incr, Key: fmt.Append(nil, "limit:", i), Delta: 1}
+		for range 2 {
+			s.do(counts[i], record.Op{Kind: record.Expire, Key: counts[i].Key, Timing: record.After, Delta: 1})
+		}
+		s.do(counts[i], inAnHour(record.Op{Kind: record.Expire, Key: counts[i].Key}))
+	}
+	size := 0
+	for b.Loop() {
+		now = 1e12 + 1000
+		size = len(s.do(counts...).Data)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(counts)), "ns/op")
+	b.ReportMetric(float64(size)/float64(len(counts)), "feed-B/op")
+}
+
 func inAnHour(op record.Op) record.Op {
 	op.Timing, op.Delta = record.At, 1e12+3_600_000
 	return op

@@ -1,5 +1,11 @@
 package record
 
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
+
 // A merge forks many keys, and every keeper needs each one's value. Nearly all of them have only sets, deletes
 // and plain increments, so the value needs none of the copies that winner makes.
 
@@ -29,4 +35,33 @@ func (s State) simpleValue(top *Sibling, buf []byte) ([]byte, bool) {
 		}
 	}
 	return folded.value(buf)
+}
+
+// lastOfLives is the cell that runs, if all the others are earlier lives that have ended and are of no consequence. A rate limit is like that.
+func (s State) lastOfLives() (last *Sibling) {
+	var room [16]frontier.Dot
+	births := room[:0]
+	for i := range s.siblings {
+		a := &s.siblings[i]
+		if a.isOpaque() || a.life == nil || len(a.life.pins) > 0 || a.life.lift != 0 || a.life.earlier != "" || a.followsDoubt() {
+			return nil
+		}
+		if !a.life.isMarked() && last == nil && !a.isPlain() {
+			last = a
+		} else if !a.life.isMarked() || a.life.end.deadline != a.timer().deadline {
+			return nil
+		}
+		var own [2]frontier.Dot
+		births = append(births, a.births(own[:0])...)
+	}
+	slices.SortFunc(births, CompareDots)
+	if last == nil || len(slices.Compact(births)) < len(births) {
+		return nil
+	}
+	for i := range s.siblings {
+		if s.siblings[i].base.compare(&last.base) > 0 {
+			return nil
+		}
+	}
+	return last
 }

@@ -32,3 +32,25 @@ func TestShortWaysGiveTheSameStatesAndValues(t *testing.T) {
 		t.Error("no state took the short way")
 	}
 }
+
+func TestEarlierLivesThatHaveEndedNeedNoFullView(t *testing.T) {
+	met := 0
+	rapid.Check(t, func(t *rapid.T) {
+		steps := recordtest.Draw(t)
+		if rapid.Bool().Draw(t, "in time") {
+			steps = recordtest.DrawInTime(t)
+		}
+		for _, step := range steps {
+			for _, s := range []record.State{step.After, drawState(t, steps)} {
+				if short, full := s.BothWays(); short != full {
+					t.Fatalf("%v gives\n%s, and not\n%s", s, short, full)
+				} else if short != "" {
+					met++
+				}
+			}
+		}
+	})
+	if met == 0 {
+		t.Error("no state has taken the short way")
+	}
+}

@@ -13,7 +13,7 @@ type view struct {
 	siblings []Sibling
 	// winner has the cells that show, folded into one. If none does, it has only the base that ranks highest. Do not change it.
 	winner *Sibling
-	// cells is sorted from the greatest base down. It is nil if the state has no sibling, or the winner alone.
+	// cells is sorted from the greatest base down. It is nil if any other sibling has simply ended; see lastOfLives.
 	cells []cell
 	lives []lifeView
 	// underHead says that a collection outranks them all.
@@ -48,6 +48,9 @@ func (s State) view() view {
 		return view{winner: &neverWritten}
 	case len(s.siblings) == 1 && !s.siblings[0].isOpaque():
 		return view{siblings: s.siblings, winner: &s.siblings[0]}
+	}
+	if last := s.lastOfLives(); last != nil {
+		return view{siblings: s.siblings, winner: last}
 	}
 	return s.fullView()
 }

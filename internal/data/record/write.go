@@ -247,9 +247,9 @@ func (v *view) goOn(next *Sibling, op *Op, w Write, from *life) {
 
 // ended lists the cells that a write leaves: those of ended lives which another island may yet renew.
 func (v *view) ended(gone Gone) (left []Sibling) {
-	if v.cells == nil && v.winner.life.isMarked() {
-		if a := v.winner; a.mayCountAgain() && !gone.has(a, a.births(nil)) {
-			return []Sibling{*a}
+	for i := 0; v.cells == nil && i < len(v.siblings); i++ {
+		if a := &v.siblings[i]; a.life.isMarked() && a.mayCountAgain() && (gone == nil || !gone.has(a, a.births(nil))) {
+			left = append(left, *a)
 		}
 	}
 	for i := range v.lives {

@@ -2,6 +2,7 @@ package collection
 
 import (
 	"math"
+	"slices"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -10,11 +11,17 @@ import (
 
 // Stream is the key as a command on a stream sees it.
 func (v *View) Stream(key []byte, b *Budget, now int64) *stream.Rows {
-	rows := &stream.Rows{Index: v.Index, Key: key, Exists: v.Exists, Value: v.Value, Births: v.births, Now: now, Work: b.Work, Bytes: b.Bytes}
+	rows := &stream.Rows{Index: v.Index, Key: key, Exists: v.Exists, Value: v.Value, Now: now, Work: b.Work, Bytes: b.Bytes}
 	if !v.Exists {
 		return rows
 	}
-	if rows.Deleted, rows.Expired = v.Head.Cleared(); v.Lacks != nil && v.Lacks(v.Head.Live) {
+	rows.Ends = v.Head.StreamEnds()
+	if renewed := v.Head.Renewed(); len(renewed) > 0 {
+		rows.HasComeBack = func(name string) bool {
+			return slices.ContainsFunc(v.Head.Judge(record.TypeStream, v.Row(name), nil).Lives, func(birth frontier.Dot) bool { return slices.Contains(renewed, birth) })
+		}
+	}
+	if v.Lacks != nil && v.Lacks(v.Head.Live) {
 		rows.Holds, rows.Lacks, rows.Merges = v.holds, v.lacks, v.lacks(b.Coming)
 	}
 	return rows
@@ -25,7 +32,6 @@ func (v *View) Tend(rows *stream.Rows, floor *record.Floor) (*stream.Outcome, ui
 	rows.Everywhere = func(name string) bool { return v.Row(name).Within(floor.Records) }
 	rows.Written = func(name string) bool { return v.Head.Shown(record.TypeStream, v.Row(name)).Written() }
 	rows.Hidden = func(name string) bool { return v.Row(name).Written() && !rows.Written(name) }
-	rows.Ended = v.Head.EndedStreams()
 	return stream.Tend(rows)
 }
 
@@ -41,10 +47,6 @@ func (v *View) holds(name string, onward bool) bool {
 }
 
 func (v *View) lacks(records frontier.Frontier) bool { return v.Lacks(v.Head.Live.Intersect(records)) }
-
-func (v *View) births(name string) []frontier.Dot {
-	return v.Head.Judge(record.TypeStream, v.Row(name), nil).Lives
-}
 
 func (r *run) runOnStream(i int) {
 	rows := r.view.Stream(r.Keys[i], r.Budget, r.Start)

@@ -65,16 +65,44 @@ func (s *Sibling) weight() []byte {
 	return s.base.value
 }
 
-// Cleared reports whether a key is known to have been deleted, and to have expired.
-func (h *Head) Cleared() (deleted, expired bool) {
-	return len(h.removals) > 0, slices.ContainsFunc(h.lives, func(l headLife) bool { return !l.runs() })
+// StreamEnds has the times up to which a key's streams have given IDs, for the last that was deleted and the last that has expired.
+// It outlasts their lives, since a reader may come back with such an ID at any time.
+type StreamEnds struct{ Deleted, Expired int64 }
+
+func (e StreamEnds) join(other StreamEnds) StreamEnds {
+	return StreamEnds{max(e.Deleted, other.Deleted), max(e.Expired, other.Expired)}
 }
 
-// EndedStreams gives the births of the streams that have expired, and that a renewal may bring back.
-func (h *Head) EndedStreams() (births []frontier.Dot) {
+// StreamEnds gives those of h.
+func (h *Head) StreamEnds() StreamEnds {
+	ends := h.streamEnds
 	for i := range h.lives {
-		if l := &h.lives[i]; l.kind == TypeStream && !l.runs() && !h.isTaken(l) {
-			births = append(births, l.names()...)
+		if l := &h.lives[i]; l.kind == TypeStream && !l.runs() {
+			ends.Expired = max(ends.Expired, l.timer.deadline, l.wrote)
+		}
+	}
+	for i := range h.removals {
+		if r := &h.removals[i]; r.kind == TypeStream {
+			ends.Deleted = max(ends.Deleted, r.by.stamp)
+		}
+	}
+	return ends
+}
+
+// DeletingStream is h, for the removal of a stream whose IDs go up to a time.
+func (h Head) DeletingStream(upTo int64) *Head {
+	h.streamEnds.Deleted = max(h.streamEnds.Deleted, upTo)
+	return &h
+}
+
+// Renewed gives the births of the lives that show, though they have expired on some island.
+func (h *Head) Renewed() (births []frontier.Dot) {
+	for i := range h.lives {
+		l := &h.lives[i]
+		for _, birth := range l.births {
+			if l.runs() && birth.stamp < l.passed { // and else it has only been fused with such a one
+				births = append(births, birth.dot)
+			}
 		}
 	}
 	return births

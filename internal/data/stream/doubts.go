@@ -3,38 +3,19 @@ package stream
 import (
 	"slices"
 
-	"atoll/internal/data/frontier"
 	"atoll/internal/data/phrase"
 )
 
 // An ID can fail to say which entries its reader has had. The reader is then told so, and how to go on.
 // See journal/decisions/stream-readers.md.
 
-// noteExpired marks the lives that a deadline hides. Readers pass over their entries, and another island's renewal may bring those back.
-func (s *stream) noteExpired() {
-	for _, birth := range s.Ended {
-		if !s.has(expiredRowOf(birth)) {
-			s.put(expiredRowOf(birth))
-		}
-	}
-}
-
-func expiredRowOf(birth frontier.Dot) string {
-	return expiredRow + decimal(uint64(birth.Origin)) + " " + decimal(birth.Seq)
-}
-
-// hasComeBack reports whether an entry has been hidden on some island.
-func (s *stream) hasComeBack(id ID) bool {
-	return slices.ContainsFunc(s.Births(id.name()), func(birth frontier.Dot) bool { return s.has(expiredRowOf(birth)) })
-}
-
 // mayRepeat reports whether the way from the end of a run gives entries that have come back, to a reader that may have had them.
 // Such a reader has begun anew while they were hidden, and so in a first run that they do not follow.
 func (s *stream) mayRepeat(end, way ID) bool {
 	part, ok := s.replay(way)
-	for ; ok && s.countUnder(expiredRow) > 0 && part.next.after(part.start); part, ok = s.replay(part.next) {
+	for ; ok && s.HasComeBack != nil && part.next.after(part.start); part, ok = s.replay(part.next) {
 		id, has := first(s.inRun(part.from))
-		if !has || id.after(part.to) || !s.hasComeBack(id) {
+		if !has || id.after(part.to) || !s.HasComeBack(id.name()) {
 			continue
 		}
 		ofEntries := s.roots(part.to)
@@ -56,6 +37,20 @@ func (s *stream) roots(at ID) (tags []uint64) {
 	}
 	slices.Sort(tags)
 	return tags
+}
+
+// hasHadNone reports whether the reader of an unknown ID is sure to have had no entry that is here, and none that is still to come.
+// A stream has been deleted, or has expired, since that ID's time.
+func (s *stream) hasHadNone(cursor ID, deleted, expired bool) bool {
+	if oldest, _ := s.oldest(); oldest.after(cursor) {
+		return deleted || expired || s.beginsAfter(cursor)
+	}
+	for id := range s.firsts {
+		if s.HasComeBack != nil && !id.after(cursor) && s.HasComeBack(id.name()) {
+			return false
+		}
+	}
+	return deleted || expired && cursor.isEntrys() // a join ends with the first of its two streams
 }
 
 // beginsAfter reports whether an ID is older than a run that follows no other here. It is then of a run that has been forgotten, or of an earlier stream.

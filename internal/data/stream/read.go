@@ -246,18 +246,18 @@ func (s *stream) locate(cursor ID) (_ ID, isPlace, isSure bool) {
 		return cursor, false, true
 	}
 	last, known := s.lastOf(cursor.tag())
+	deleted, expired := int64(cursor.ms) <= s.Ends.Deleted, int64(cursor.ms) <= s.Ends.Expired
 	switch {
 	case !s.whole() && (known || s.mintedHere(cursor)): // its run may be on its way
 		return cursor, true, true
 	case known: // it is past the last if its reader has crossed a split, or the stream is from a backup
-		return earlier(cursor, last), true, cursor.number() <= last.number() || s.Deleted
+		return earlier(cursor, last), true, cursor.number() <= last.number() || deleted
 	case s.has(lateRow+cursor.numbered(0).name()) || s.has(runRow+cursor.name()):
 		return cursor, true, true
 	case s.graph().byTag[cursor.tag()] != nil:
-		return s.runs.byTag[cursor.tag()].start, true, s.Deleted
-	case s.mintedHere(cursor) && (s.Deleted || s.Expired || s.runs.top.after(cursor)): // and otherwise it may be only a moment ahead of this copy
-		oldest, _ := s.oldest()
-		return ID{}, false, s.Deleted || oldest.after(cursor) && (s.Expired || s.beginsAfter(cursor))
+		return s.runs.byTag[cursor.tag()].start, true, deleted
+	case s.mintedHere(cursor) && (deleted || expired || s.runs.top.after(cursor)): // and otherwise it may be only a moment ahead of this copy
+		return ID{}, false, s.hasHadNone(cursor, deleted, expired)
 	}
 	return cursor, false, true
 }

@@ -16,15 +16,14 @@ import (
 
 // An entry's row has its ID for a name, and its packed fields for a value. The other rows start with these.
 const (
-	runRow     = "run "     // and its start; see run
-	lateRow    = "late "    // and its start; see replay
-	endRow     = "end "     // and a tag: a mark at the run's last entry, once that has been removed
-	tailRow    = "tail"     // the start of the newest run, and who may add to it. Every stream has one
-	sideRow    = "tail "    // and a ticket: the same for a side run, and its keeper; see sides.go
-	expiredRow = "expired " // and the birth of a life that a deadline has hidden; see doubts.go
-	deletedRow = "deleted"  // a mark at the greatest ID that XDEL has removed
-	groupRow   = "group "   // and its name; see group
-	ofGroup    = "of "      // and a group's packed name with any generation, and then one of these:
+	runRow     = "run "    // and its start; see run
+	lateRow    = "late "   // and its start; see replay
+	endRow     = "end "    // and a tag: a mark at the run's last entry, once that has been removed
+	tailRow    = "tail"    // the start of the newest run, and who may add to it. Every stream has one
+	sideRow    = "tail "   // and a ticket: the same for a side run, and its keeper; see sides.go
+	deletedRow = "deleted" // a mark at the greatest ID that XDEL has removed
+	groupRow   = "group "  // and its name; see group
+	ofGroup    = "of "     // and a group's packed name with any generation, and then one of these:
 
 	readRow     = "read "     // and a tag and any round: a mark at the last entry of that run which the group has had
 	pendingRow  = "pending "  // and an entry's name; see delivery
@@ -74,6 +73,17 @@ func Ends(index Index) (names []string) {
 	return names
 }
 
+// LatestTime is that of the greatest ID that a stream has given.
+func LatestTime(index Index) (ms int64) {
+	for _, prefix := range []string{"", runRow} {
+		for name := range index.DownFrom(prefix + lastID.name()) {
+			ms = max(ms, int64(named(strings.TrimPrefix(name, prefix)).ms))
+			break
+		}
+	}
+	return ms
+}
+
 // Rows is one stream, as a keeper or a host has it.
 type Rows struct {
 	Index
@@ -83,13 +93,13 @@ type Rows struct {
 	Value func(name string) (_ []byte, ok bool)
 	// Holds is nil if the copy has all the rows that its head names. Otherwise it reports whether the copy has
 	// those from the log that wrote one row: up to that row, or onward too.
-	Holds   func(name string, onward bool) bool
-	Lacks   func(frontier.Frontier) bool     // if Holds is set: the copy lacks what some records have made of the key
-	Merges  bool                             // a merge is bringing some of those
-	Deleted bool                             // the key has been deleted before
-	Expired bool                             // or has expired
-	Births  func(name string) []frontier.Dot // of the lives that a row is in
-	Now     int64
+	Holds  func(name string, onward bool) bool
+	Lacks  func(frontier.Frontier) bool // if Holds is set: the copy lacks what some records have made of the key
+	Merges bool                         // a merge is bringing some of those
+	Ends   record.StreamEnds
+	// HasComeBack reports whether a renewal has brought back a row that some island had hidden. It is nil if none has.
+	HasComeBack func(name string) bool
+	Now         int64
 
 	// The command may look at so many rows, and give so many bytes. So many others after it want a share.
 	Work, Bytes, Others int
@@ -99,7 +109,6 @@ type Rows struct {
 	// The rest is for a write.
 	Put        func(name string, value []byte, how record.Merging) // with nil, it deletes. The Index and Value then show that
 	SetBy      func(name string) frontier.Dot                      // the last write or delete of a row, even a hidden one
-	Ended      []frontier.Dot                                      // the births of the earlier streams that a renewal may bring back
 	Everywhere func(name string) bool                              // for Tend: every copy has that row, and all that its writer had
 	Removable  int                                                 // if not 0, a removal that may stop short does so after so many rows
 	Hidden     func(name string) bool                              // for Tend: that row has gone with an earlier stream, and may yet be restored
@@ -313,7 +322,7 @@ func StartOf(name string) string {
 func Loaded(name string, value []byte) (_ []byte, problem string) {
 	kind, _, _ := strings.Cut(name, " ")
 	switch fields := Unpack(value); {
-	case kind == tailRow, name == deletedRow, kind+" " == expiredRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == groupRow, kind+" " == ofGroup:
+	case kind == tailRow, name == deletedRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == groupRow, kind+" " == ofGroup:
 	case !named(name).minted() || named(name).name() != name || named(name).ms > maxTime:
 		return nil, "a stream takes only the IDs that Atoll has given"
 	case len(fields) == 0 || len(fields)%2 != 0 || len(value) > MaxEntryBytes:

@@ -248,11 +248,11 @@ func (g *graph) missed(at ID, seen map[uint64]ID, parts []replay) []replay {
 	return parts
 }
 
-// mint gives a start that is above all IDs, with a tag of its own.
-func (s *stream) mint() ID {
+// mint gives a start that is above all IDs, with a tag of its own. mark is secondMark or 0.
+func (s *stream) mint(mark uint64) ID {
 	g := s.graph()
 	for random := rand.New(rand.NewPCG(s.Seed, g.top.seq)); ; {
-		if tag := newTag(random.Uint64(), s.Key); g.byTag[tag] == nil {
+		if tag := newTag(random.Uint64()&^secondMark|mark, s.Key); g.byTag[tag] == nil {
 			g.top = beforeRun(tag).above(g.top.numbered(maxNumber))
 			return g.top
 		}
@@ -268,13 +268,13 @@ func (s *stream) begin(tips ...ID) ID {
 		g.missed(tips[i], seen, nil)
 		ways[i] = g.missed(tips[1-i], seen, nil)
 		for j := range ways[i] {
-			ways[i][j].start = s.mint()
+			ways[i][j].start = s.mint(secondMark)
 		}
 	}
 	if len(tips) == 0 {
 		g.top = later(g.top, ID{ms: s.Since})
 	}
-	r.start = s.mint()
+	r.start = s.mint(0)
 	for i, tip := range tips {
 		next, before := r.start, g.byTag[tip.tag()].before+tip.number()
 		for _, part := range slices.Backward(ways[i]) {
@@ -392,7 +392,6 @@ func Tend(rows *Rows) (_ *Outcome, tip uint64) {
 	outcome := Command(func(s *stream) {
 		s.lacks(NoRows)
 		open, known := s.closeSides(), len(s.graph().all)
-		s.noteExpired()
 		for _, end := range s.uniteAll(open) {
 			if tip = end.tag(); len(s.graph().all) > known {
 				s.putTail(end)

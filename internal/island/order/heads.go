@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
 )
 
 // These steps work on a collection as a whole. Each writes only its head, but for a DEL after a merge was cut short.
@@ -132,6 +133,9 @@ func (s *sequencer) restoreOverHead(st *step, state record.State) record.Result 
 
 // removed is the state that the next record makes, if that deletes a collection.
 func (s *sequencer) removed(st *step, state record.State, head *record.Head, w record.Write) (next record.State, hidden []record.Sibling) {
+	if head.Type == record.TypeStream {
+		head = head.DeletingStream(stream.LatestTime(s.draftOf(st.op.Key, head).Index))
+	}
 	unheld := record.Unheld{Records: s.unheld(st.op.Key, head)}
 	unheld.Mixed = len(unheld.Records.Intersect(head.Live)) > 0 && !s.takeRowsAhead(st, head, unheld.Records)
 	w.Dot = s.builder.Next()

@@ -165,7 +165,6 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		draft.Follow(record.TypeStream, []byte(name), value, value != nil)
 		draft.next = s.pending.next
 	}
-	rows.Ended = head.EndedStreams()
 	return v, rows
 }
 

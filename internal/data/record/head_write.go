@@ -29,6 +29,14 @@ func (h *Head) write(s State, w Write) *headWrite {
 	return n
 }
 
+// pastDoubts is w, stamped so that the pins of op cover no write that follows it.
+func (op *Op) pastDoubts(w Write) Write {
+	for _, doubt := range op.Doubts {
+		w.Stamp = max(w.Stamp, doubt.Floor)
+	}
+	return w
+}
+
 // chore is write for a host's own record, which leaves the strings, the stamp and the ties as they are.
 func (h *Head) chore(s State, dot frontier.Dot) *headWrite {
 	n := h.write(s, Write{Dot: dot, Writer: s.lastHead().Writer})
@@ -198,7 +206,7 @@ func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []S
 		n.lifeOf(in.birth).touch(e.First.Seq, w.Dot, false)
 		return n.state()
 	}
-	n, by := h.write(s, w), *op
+	n, by := h.write(s, op.pastDoubts(w)), *op
 	n.event, n.Sure = e.Event.In(e.Type), e.Sure
 	var l *headLife
 	switch {
@@ -270,7 +278,7 @@ func (h *Head) SetAfter(op Op) Op {
 
 // Retimed is the write w of an Expire that gives a collection a deadline, or takes it away.
 func (h *Head) Retimed(s State, op *Op, w Write) (next State, hidden []Sibling) {
-	n := h.write(s, w)
+	n := h.write(s, op.pastDoubts(w))
 	l := n.fuseShown(w.Dot.Seq, false)
 	l.timers, n.event = l.timers.changed(l.names(), op, n.w), WasTimed
 	if l.timer = l.longest(nil); l.timer.deadline == 0 {
@@ -291,7 +299,7 @@ type Unheld struct {
 
 // Removed is the write w that deletes a collection, for a Del or before a Set.
 func (h *Head) Removed(s State, op *Op, unheld Unheld, w Write) (next State, hidden []Sibling) {
-	n := h.write(s, w)
+	n := h.write(s, op.pastDoubts(w))
 	n.w = n.w.above(n.top)
 	l := n.fuseShown(w.Dot.Seq, false)
 	r := n.removal(l, op, unheld.Records)

@@ -54,6 +54,8 @@ func (c *checker) answers() {
 			known = []string{ok, unmet, tryAgain, uncertain}
 		}
 		switch {
+		case o.Cmd == "xread": // follower judges whether its node may not know the ID
+			known = append(known, unmet)
 		case o.Cmd == "publish":
 			known = []string{ok, tryAgain}
 		case o.Cmd == "balance" && o.Via == "script": // the host runs every script

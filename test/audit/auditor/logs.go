@@ -164,13 +164,23 @@ func (c *checker) follower(reads []*op, adds map[string]*op, ids map[string]stri
 		if last := reads[len(reads)-1]; c.drained(last) {
 			c.expect("follow", found, "never got", value, ids[value], "by", last)
 		}
-		// The last read before it that was not cut short. A merge may hold new entries back behind older ones.
-		for i--; i >= 0 && len(reads[i].IDs) == int(reads[i].Units); i-- {
+		i--
+		for i >= 0 && c.cutShort(reads[i]) {
+			i--
 		}
-		if w := adds[value]; i >= 0 && w != nil && w.saved() && !c.parts(reads[i].Start, reads[i].End, mergeTime) {
+		if w := adds[value]; i >= 0 && w != nil && w.saved() && !c.parts(reads[i].Start, reads[i].End, findTime) {
 			c.timely("follow", reads[i].Node, reads[i].Start-mergeTime, reads[i].End, !c.owes(reads[i], w), reads[i], "misses", w)
 		}
 	}
+}
+
+// cutShort says whether a read may have left entries for the next: it was full, or a merge held some writers' back.
+// An empty answer has no such excuse.
+func (c *checker) cutShort(r *op) bool {
+	if len(r.IDs) == 0 || len(r.IDs) == int(r.Units) {
+		return len(r.IDs) > 0
+	}
+	return c.parts(r.Start, r.End, mergeTime) || c.stillMerging(c.phaseAt(r.Start), r)
 }
 
 // drained says whether a client had the chance to read to the end. The audit's own runs always give it that.

@@ -63,3 +63,30 @@ func TestALateEntryMayHaveASecondID(t *testing.T) {
 		t.Fatal(broken)
 	}
 }
+
+func TestAMergeMayHoldEntriesBackButNotBehindAnEmptyAnswer(t *testing.T) {
+	for name, empty := range map[string]bool{"a short answer": false, "an empty one": true} {
+		r, o := sound()
+		whole, apart := r.Phases[0], r.Phases[1]
+		r.Phases = []phase{whole, apart, whole, apart}
+		r.Phases[0].To, r.Phases[1].From, r.Phases[1].To, r.Phases[2].From = sec, sec, 6*sec, 6*sec
+		o["follow"].Start, o["follow"].End = 11*sec, 11*sec
+		gives(o["follow"], "e", "9-1")
+		gives(o["follow on"], "f", "11-1")
+		if empty {
+			o["follow"].List, o["follow"].IDs = nil, nil
+			o["follow on"].If, o["follow on"].List, o["follow on"].IDs = "0", []string{"e", "f"}, []string{"9-1", "10-1"}
+		}
+		if broken := check(r).broken["follow"]; len(broken) > 0 != empty {
+			t.Errorf("%s: broken: %v", name, broken)
+		}
+	}
+}
+
+func TestOnlyFollowJudgesAnUnknownID(t *testing.T) {
+	r, o := sound()
+	o["follow on"].Status = unmet
+	if broken := check(r).broken; len(broken) != 1 || len(broken["follow"]) == 0 {
+		t.Fatal(broken)
+	}
+}

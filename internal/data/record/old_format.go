@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"math"
 
 	"atoll/internal/data/frontier"
@@ -71,6 +72,11 @@ const (
 
 // ReadOldState is ReadState for a disk format before 8. It gives the state of a key as it is today.
 func (c *Coder) ReadOldState(r *wire.Reader, key []byte) (s State) {
+	if IsRow(key) {
+		if t, owner, member := SplitRowKey(key); !bytes.Equal(key, AppendRowKey(nil, t, owner, member)) {
+			r.Fail()
+		}
+	}
 	n := r.Uint()
 	if c.Short && n&1 != 0 {
 		s = c.readPlain(r, n>>1)
@@ -96,7 +102,7 @@ func (c *Coder) readOldSiblings(r *wire.Reader, n uint64, inRow bool) State {
 	var last frontier.Dot
 	for n &^= withMasks; n > 0 && r.Err() == nil; n-- {
 		d, form := c.readDot(r)
-		if CompareDots(d, last) <= 0 {
+		if d.Origin == 0 || CompareDots(d, last) <= 0 {
 			r.Fail()
 		} else if d.Origin == last.Origin {
 			c.dots[len(c.dots)-1] = d

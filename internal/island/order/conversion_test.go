@@ -8,6 +8,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
@@ -34,7 +36,7 @@ type oldIsland struct {
 	Version       string
 }
 
-func readOldHistories(t *testing.T) (all []oldHistory) {
+func readOldHistories(t testing.TB) (all []oldHistory) {
 	file, err := os.Open(*oldHistories)
 	if err != nil {
 		t.Fatal(err)
@@ -152,4 +154,27 @@ func TestOldIslandsConvertApartAndThenJoinAsTheyWouldHave(t *testing.T) {
 	if t.Logf("of %d views, %d have another value, and %d other conflicts", views, otherValues, otherLists); otherValues*200 > views || otherLists*50 > views {
 		t.Error("that is too many")
 	}
+}
+
+// Old bytes can come from anywhere, in a carried file.
+func FuzzOldChunks(f *testing.F) {
+	for _, h := range readOldHistories(f)[:200] {
+		for _, chunk := range h.Merged.Chunks {
+			if body, err := zstd.DecodeTo(nil, chunk[1:]); err == nil {
+				chunk = append([]byte{1}, body...)
+			}
+			f.Add(chunk)
+		}
+	}
+	f.Fuzz(func(t *testing.T, chunk []byte) {
+		now := int64(2000)
+		s, copied := convert(t, 10, &now), convert(t, 11, &now)
+		if s.store.Import(chunk) != nil {
+			return
+		}
+		s.store.Inspect(mergedKey)
+		if err := s.store.Export(nil, copied.store.Import); err != nil {
+			t.Fatalf("what has converted cannot be read: %v", err)
+		}
+	})
 }

@@ -28,7 +28,7 @@ func (h *Holder) HasCandidates() bool { return !h.hasStock && len(h.candidates) 
 // InUse reports whether the node has a stock, or has been asked for one.
 func (h *Holder) InUse() bool { return h.hasStock }
 
-// Observe takes the node's view and epoch, before any other call of a step. mayList needs feature level 2.
+// Observe takes the node's view and epoch, before any other call of a step. It finds no new bystander unless mayList is set.
 func (h *Holder) Observe(v *view.View, o *epoch.Opening, mayList bool) {
 	if v == h.view && o == h.followed {
 		return

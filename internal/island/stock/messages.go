@@ -77,7 +77,7 @@ type settlement struct {
 	heard uint64 // how many asks, and changes of its caches, the holder had had
 	// records has every take under those asks, but for this epoch's, and every take that an earlier boot granted.
 	records frontier.Frontier
-	excused []string // the absent bystanders, sorted. They are left out if there are none, as before feature level 2
+	excused []string // the absent bystanders, sorted. They are left out if there are none
 }
 
 func (s settlement) encode(kind byte) []byte {

@@ -248,7 +248,7 @@ func tooLargeToTell(id uint64, j *job) result {
 	return result{Outcome: order.Outcome{Fate: order.Uncertain, ID: fmt.Sprint("large-", id)}}
 }
 
-// nodeFollows is set only at feature level 2, since no conflict has a Node before.
+// nodeFollows marks a conflict that has a Node.
 const nodeFollows = 1 << 32
 
 func appendConflict(c record.Conflict, b []byte) []byte {

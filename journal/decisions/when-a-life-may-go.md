@@ -31,6 +31,8 @@ My first sketch had the host raise `told` to what it held at a report. That is w
 2. *A life may go once its writers are heard or written off.* A split cut a merge short, the far site was written off, and a `SET` beat its set. The life went. When the site came back after all, its members had no life, and vanished with no conflict. A life now stays while the store lacks any of its records.
 3. *A claim costs nothing in an idle island.* It was that island's only record. A cache that then changed sides knew that its new island lacked a record, and refused its collections (`TestNoCommandPicksItsMembersBeforeItsNodeHasGivenItsOwn`). A host now claims only once its epoch has a write, so the lives of its first quarter second are held.
 4. *Look at every idle life in each round,* as the old chore did at hidden rows. On paper a million expired keys behind a dead node cost that for ever. Keys and rows are now filed by what they wait for.
+5. *Call the roll if a key is waiting for it.* A limiter with 1,000 writes a second had always changed again by the time that the host looked. No call went out, and its hash had 9 KB after 100 windows (`TestABusyLimitersKeyStaysSmall`). The store now remembers that one has waited. I first blamed the drop's wait for the chore to be through with the key's rows. That was not it, but it holds only by the phase of two timers, so the drop now waits only if a row may have a loser. No test shows that part.
+6. *A drop changes no version, so nobody notices it.* The store took it for a write that a merge had hidden, and told subscribers that they were stale (`TestDroppingALifeIsNoChangeOfItsKey`).
 
 ## Checks
 

@@ -12,7 +12,10 @@ import (
 	"atoll/test/drill/scenario"
 )
 
-const limiterWindow = 500 * ms
+const (
+	limiterWindow            = 500 * ms
+	mostOfString, mostOfHash = 600, 1500 // bytes
+)
 
 // limit runs one window of a limiter on a string, and of one on a field.
 func (b bench) limit(node string) {
@@ -30,7 +33,7 @@ func (b bench) limiterBytes(node string) (ofString, ofHash int) {
 // If no life went, these keys would take several kilobytes each.
 func TestALimitersKeyStaysSmall(t *testing.T) {
 	t.Parallel()
-	const windows, mostOfString, mostOfHash = 240, 600, 1500
+	const windows = 240
 	for name, fault := range map[string]func(b bench, window int){
 		"all here": func(bench, int) {},
 		"one dead": func(bench, int) {},
@@ -168,6 +171,24 @@ func TestDroppingALifeIsNoChangeOfItsKey(t *testing.T) {
 		want := []record.Event{record.FieldSet, record.WasDeleted, record.FieldSet, record.WasTimed, record.WasExpired, record.FieldSet}
 		if read(); !slices.Equal(events, want) || s.HasIdleLives() {
 			b.t.Errorf("the events are %v, not %v, or a life is left", events, want)
+		}
+	})
+}
+
+// Its rows change between any two turns of the host's chores.
+func TestABusyLimitersKeyStaysSmall(t *testing.T) {
+	t.Parallel()
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		for n := range 6000 {
+			ops := append(commandOps("hash", "HINCRBY hits 1"), record.Op{Kind: record.Incr, Key: []byte("string"), Delta: 1})
+			if n%100 == 0 {
+				ops = append(ops, expireIn("hash", 90*ms), expireIn("string", 90*ms))
+			}
+			b.send("a-0", ops...)
+			b.Run(ms)
+			if ofString, ofHash := b.limiterBytes("a-0"); n > 3000 && (ofString > mostOfString || ofHash > mostOfHash) {
+				b.t.Fatalf("after %d windows the keys take %d and %d bytes", n/100, ofString, ofHash)
+			}
 		}
 	})
 }

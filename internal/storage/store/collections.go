@@ -21,13 +21,14 @@ type collections struct {
 	// listed has the rows that were last put among the shown. It spares a write of a field the search of a large index.
 	listed rowSet
 
-	untidy    btree.Set[string] // the keys whose hidden rows a Tidier has yet to be through with
-	anyUntidy atomic.Bool
-	misstated atomic.Int64                      // how many are
-	held      atomic.Pointer[frontier.Frontier] // by the store, at least, while any is
-	loose     btree.Set[string]                 // the streams that may have work for one; see streams.go
-	anyLoose  atomic.Bool
-	awaiting  awaiting
+	untidy      btree.Set[string] // the keys whose hidden rows a Tidier has yet to be through with
+	anyUntidy   atomic.Bool
+	awaitedRoll atomic.Bool                       // see AwaitsRoll
+	misstated   atomic.Int64                      // how many are
+	held        atomic.Pointer[frontier.Frontier] // by the store, at least, while any is
+	loose       btree.Set[string]                 // the streams that may have work for one; see streams.go
+	anyLoose    atomic.Bool
+	awaiting    awaiting
 
 	coder  record.Coder
 	key    []byte
@@ -218,6 +219,7 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State,
 		before := hidden.Len()
 		if hidden.Add(name); changed || v.Done || hidden.Len() > before {
 			m.enqueue(t, name)
+			m.archived = m.archived && len(m.head.Lost(t, state)) == 0
 		}
 	} else if m.extras != nil {
 		m.hidden[t].Remove(name)

@@ -65,8 +65,10 @@ func (s *Store) HasIdleLives() bool {
 	return k.any(record.NotHeld) || k.any(record.HeldHere) || k.any(record.HeldAway)
 }
 
-// AwaitsRoll reports whether a Tidier has found one that a roll call may let go. It takes no lock.
-func (s *Store) AwaitsRoll() bool { return s.states.idle.any(record.HeldHere) }
+// AwaitsRoll reports whether one waits for a roll call, or has done since the last call: a busy key changes again at once. It takes no lock.
+func (s *Store) AwaitsRoll() bool {
+	return s.collections.awaitedRoll.Swap(false) || s.states.idle.any(record.HeldHere)
+}
 
 // Retry has the keys that wait for a roll call looked at again, since an op of theirs may have failed.
 func (w *Tidier) Retry() { w.holders.Here = nil }
@@ -96,6 +98,9 @@ func (w *Tidier) NextLives(s *Store, most int, holders *record.Holders, held fro
 		} else {
 			idle.put(w.row, hold)
 		}
+	}
+	if idle.any(record.HeldHere) {
+		s.collections.awaitedRoll.Store(true)
 	}
 	return turn.ops
 }
@@ -148,7 +153,7 @@ func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontie
 
 // mayOweConflicts reports whether some hidden rows may have losers that are not archived yet. A drop would end those.
 func (m *members) mayOweConflicts() bool {
-	return m.hiddenCount() > 0 && !m.done && (m.suspected() || m.head.MayHaveLosers())
+	return m.hiddenCount() > 0 && !m.archived && (m.suspected() || m.head.MayHaveLosers())
 }
 
 // HasLivesToLookAt reports whether NextLives has work that waits for nothing. It takes no lock.

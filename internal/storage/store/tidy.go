@@ -13,6 +13,8 @@ type tidying struct {
 	// waiting has the others by the lives that may bring them back. So a life that an absent node holds costs no further look.
 	waiting []waitingRows
 	done    bool // the queue is empty, and all the ops on its rows have taken effect
+	// archived says that it has been done, and no row has had a loser since. A busy key is seldom done.
+	archived bool
 }
 
 type waitingRows struct {
@@ -43,7 +45,7 @@ func (t *tidying) enqueue(kind record.Type, name []byte) {
 
 // hide takes all of an index. That takes time only for the smaller of it and the hidden rows.
 func (x *extras) hide(kind record.Type, shown *collection.Index) {
-	if x.done = false; x.by != nil {
+	if x.done, x.archived = false, false; x.by != nil {
 		x.queue[kind].Take(shown.Clone())
 	}
 	x.hidden[kind].Take(shown)
@@ -57,7 +59,7 @@ func (t *tidying) wake(head *record.Head) {
 			still = append(still, *w)
 		} else {
 			t.queue[w.kind].Take(&w.names)
-			t.done = false
+			t.done, t.archived = false, false
 		}
 	}
 	clear(t.waiting[len(still):])
@@ -173,6 +175,7 @@ func (w *Tidier) visit(m *members, turn *tidyTurn) bool {
 		}
 	}
 	m.done = w.sentFor != m
+	m.archived = m.archived || m.done
 	return true
 }
 

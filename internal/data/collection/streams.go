@@ -15,7 +15,7 @@ func (v *View) Stream(key []byte, b *Budget, now int64) *stream.Rows {
 	if !v.Exists {
 		return rows
 	}
-	rows.Ends = v.Head.StreamEnds()
+	rows.EndedAt = v.Head.StreamEndedAt()
 	if renewed := v.Head.Renewed(); len(renewed) > 0 {
 		rows.HasComeBack = func(name string) bool {
 			return slices.ContainsFunc(v.Head.Judge(record.TypeStream, v.Row(name), nil).Lives, func(birth frontier.Dot) bool { return slices.Contains(renewed, birth) })

@@ -16,15 +16,15 @@ import (
 
 // facts are what a head's value holds.
 type facts struct {
-	tops       [Types]rank   // the highest that each type has had. A cell below another type's is beaten for good
-	topsBy     [Types]signer // of those, but for a string's
-	top        rank          // the highest of any collection, or DEL of one
-	topBy      signer
-	pins       pins
-	lives      []headLife // no two share a birth
-	removals   []removal
-	streamEnds StreamEnds
-	before     oldFacts
+	tops          [Types]rank   // the highest that each type has had. A cell below another type's is beaten for good
+	topsBy        [Types]signer // of those, but for a string's
+	top           rank          // the highest of any collection, or DEL of one
+	topBy         signer
+	pins          pins
+	lives         []headLife // no two share a birth
+	removals      []removal
+	streamEndedAt int64
+	before        oldFacts
 }
 
 // A Head judges the rows under a key. It shares no memory with the key's state, and is never changed in place.

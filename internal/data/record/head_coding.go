@@ -11,7 +11,7 @@ import (
 //
 //	value   = headMark, role, and for a head: word, origins, tops, lives, removals, and any from before format 8
 //	word    = event, flags, the step's count; by the flags: its log, and deadline, setting, due
-//	tops    = top, its signer, pins, a bit for each type that has a top, any ends of streams, and those tops, each with a signer unless it is top
+//	tops    = top, its signer, pins, a bit for each type that has a top, any end of a stream, and those tops, each with a signer unless it is top
 //	life    = kind, flags, births, signer, records, latest, wrote; by the flags: timers, passed, pinned, notice, idle, adopts
 //	removal = kind, form, dot, signer, lives, held, lacked, under, again
 //
@@ -92,8 +92,8 @@ const (
 	lifeUnknown
 )
 
-// hasStreamEnds is above the bits of the types, with room for more of those.
-const hasStreamEnds = 1 << 6
+// hasStreamEnd is above the bits of the types, with room for more of those.
+const hasStreamEnd = 1 << 6
 
 // A headCoder writes or reads the value of one head.
 type headCoder struct {
@@ -202,9 +202,9 @@ func (c *headCoder) appendTops(b []byte, f *facts) []byte {
 	for t, top := range f.tops {
 		present |= flag(top != rank{}, 1<<t)
 	}
-	b = wire.AppendUint(b, present|flag(f.streamEnds != StreamEnds{}, hasStreamEnds))
-	if f.streamEnds != (StreamEnds{}) {
-		b = wire.AppendInt(wire.AppendInt(b, f.streamEnds.Deleted), f.streamEnds.Expired)
+	b = wire.AppendUint(b, present|flag(f.streamEndedAt != 0, hasStreamEnd))
+	if f.streamEndedAt != 0 {
+		b = wire.AppendInt(b, f.streamEndedAt)
 	}
 	for t, top := range f.tops {
 		if top != (rank{}) {
@@ -225,8 +225,8 @@ func (f *facts) isSigned(t Type) bool {
 func (c *headCoder) readTops(r *wire.Reader, f *facts) {
 	f.top, f.topBy, f.pins = c.readRank(r), c.readBy(r), c.readPins(r, c.stamp)
 	present := r.Uint()
-	if present&hasStreamEnds != 0 {
-		f.streamEnds = StreamEnds{r.Int(), r.Int()}
+	if present&hasStreamEnd != 0 {
+		f.streamEndedAt = r.Int()
 	}
 	for t := range f.tops {
 		if present&(1<<t) != 0 {

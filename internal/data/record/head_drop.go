@@ -69,7 +69,7 @@ func (n *headWrite) drop(lives []Dropped) bool {
 			gone = gone.Union(l.Births)
 		}
 	}
-	n.streamEnds = n.StreamEnds()
+	n.streamEndedAt = n.StreamEndedAt()
 	n.dropAdopted(gone)
 	n.lives = slices.DeleteFunc(n.lives, func(l headLife) bool { return gone.Has(l.births[0].dot) })
 	n.removals = slices.DeleteFunc(n.removals, func(r removal) bool { return gone.Covers(r.lives) })

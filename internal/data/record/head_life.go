@@ -167,7 +167,7 @@ func (l *headLife) fuse(other *headLife) {
 
 // join takes in those of a concurrent head. f must have slices of its own.
 func (f *facts) join(other *facts) {
-	f.streamEnds = f.streamEnds.join(other.streamEnds)
+	f.streamEndedAt = max(f.streamEndedAt, other.streamEndedAt)
 	for t := range f.tops {
 		f.raiseType(Type(t), other.tops[t], other.topsBy[t])
 	}

@@ -154,7 +154,7 @@ type Edit struct {
 	// Each entry of a row repeats its expired cells. Those that find no more Room become conflicts instead, and add their bytes to Evicted.
 	Room, Evicted int
 	Follows       frontier.Dot // the record before its request, which such conflicts name as their cause
-	// Chore says that it is no app's command. Its cells then go into a life that shows, and it fuses none.
+	// Chore says that it is no app's command, and so keeps no life in being.
 	Chore bool
 	// Left says that a member shows afterwards, and Sure that no other life has one.
 	Left, Sure bool
@@ -173,9 +173,6 @@ func (h *Head) LeastStamp(t Type, first frontier.Dot) int64 {
 func (h *Head) joins(e *Edit, op *Op) membership {
 	if !h.Exists {
 		return membership{birth: e.First}
-	}
-	if e.Chore && e.Type == TypeStream {
-		return membership{birth: h.firstToEnd()}
 	}
 	var pinned int64
 	for i := range h.lives {
@@ -200,10 +197,10 @@ func (h *Head) joins(e *Edit, op *Op) membership {
 // Edited is the write w that follows an edit's rows. op is its Open, as Timed gives it.
 func (h *Head) Edited(s State, op *Op, e *Edit, w Write) (next State, hidden []Sibling) {
 	in := h.joins(e, op)
-	if e.Chore && h.Exists {
+	if e.Chore && h.Exists { // a stream's join. Its IDs stand for the entries of both lives, so neither may end alone
 		n := h.chore(s, w.Dot)
 		n.event = e.Event.In(e.Type)
-		n.lifeOf(in.birth).touch(e.First.Seq, w.Dot, false)
+		n.fuseShown(e.First.Seq, false)
 		return n.state()
 	}
 	n, by := h.write(s, op.pastDoubts(w)), *op

@@ -3,7 +3,6 @@ package record
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -65,33 +64,26 @@ func (s *Sibling) weight() []byte {
 	return s.base.value
 }
 
-// StreamEnds has the times up to which a key's streams have given IDs, for the last that was deleted and the last that has expired.
+// StreamEndedAt is the time up to which a key's streams had given IDs, when they were deleted or expired.
 // It outlasts their lives, since a reader may come back with such an ID at any time.
-type StreamEnds struct{ Deleted, Expired int64 }
-
-func (e StreamEnds) join(other StreamEnds) StreamEnds {
-	return StreamEnds{max(e.Deleted, other.Deleted), max(e.Expired, other.Expired)}
-}
-
-// StreamEnds gives those of h.
-func (h *Head) StreamEnds() StreamEnds {
-	ends := h.streamEnds
+func (h *Head) StreamEndedAt() int64 {
+	at := h.streamEndedAt
 	for i := range h.lives {
 		if l := &h.lives[i]; l.kind == TypeStream && !l.runs() {
-			ends.Expired = max(ends.Expired, l.timer.deadline, l.wrote)
+			at = max(at, l.timer.deadline, l.wrote)
 		}
 	}
 	for i := range h.removals {
 		if r := &h.removals[i]; r.kind == TypeStream {
-			ends.Deleted = max(ends.Deleted, r.by.stamp)
+			at = max(at, r.by.stamp)
 		}
 	}
-	return ends
+	return at
 }
 
 // DeletingStream is h, for the removal of a stream whose IDs go up to a time.
 func (h Head) DeletingStream(upTo int64) *Head {
-	h.streamEnds.Deleted = max(h.streamEnds.Deleted, upTo)
+	h.streamEndedAt = max(h.streamEndedAt, upTo)
 	return &h
 }
 
@@ -106,17 +98,4 @@ func (h *Head) Renewed() (births []frontier.Dot) {
 		}
 	}
 	return births
-}
-
-// firstToEnd is a birth of the life that shows for the shortest time. A join of two streams must end with either,
-// or its IDs would stand for entries that are hidden, and that a renewal may bring back.
-func (h *Head) firstToEnd() (birth frontier.Dot) {
-	soonest := int64(math.MaxInt64)
-	for i := range h.lives {
-		l := &h.lives[i]
-		if deadline := cmp.Or(l.timer.deadline, math.MaxInt64); l.shows && deadline <= soonest {
-			birth, soonest = l.births[len(l.births)-1].dot, deadline
-		}
-	}
-	return birth
 }

@@ -40,17 +40,13 @@ func (s *stream) roots(at ID) (tags []uint64) {
 }
 
 // hasHadNone reports whether the reader of an unknown ID is sure to have had no entry that is here, and none that is still to come.
-// A stream has been deleted, or has expired, since that ID's time.
-func (s *stream) hasHadNone(cursor ID, deleted, expired bool) bool {
-	if oldest, _ := s.oldest(); oldest.after(cursor) {
-		return deleted || expired || s.beginsAfter(cursor)
+// ended says that a stream has been deleted, or has expired, since that ID's time.
+func (s *stream) hasHadNone(cursor ID, ended bool) bool {
+	if !ended {
+		oldest, _ := s.oldest()
+		return oldest.after(cursor) && s.beginsAfter(cursor)
 	}
-	for id := range s.firsts {
-		if s.HasComeBack != nil && !id.after(cursor) && s.HasComeBack(id.name()) {
-			return false
-		}
-	}
-	return deleted || expired && cursor.isEntrys() // a join ends with the first of its two streams
+	return s.HasComeBack == nil || !slices.ContainsFunc(slices.Collect(s.firsts), func(id ID) bool { return s.HasComeBack(id.name()) })
 }
 
 // beginsAfter reports whether an ID is older than a run that follows no other here. It is then of a run that has been forgotten, or of an earlier stream.

@@ -11,7 +11,7 @@ import (
 
 // An ID names an entry, or a place between entries.
 //
-//	seq = 0, 1, a bit for a second ID, 33 random bits, 8 bits of the key's hash, the entry's number in its run (20 bits)
+//	seq = 0, 1, 34 random bits, 8 bits of the key's hash, the entry's number in its run (20 bits)
 //
 // All but the number is the tag of the run. Number 0 is the run's start.
 type ID struct{ ms, seq uint64 }
@@ -20,7 +20,6 @@ const (
 	numberBits = 20
 	maxNumber  = 1<<numberBits - 1
 	tagMark    = 1 << 42
-	secondMark = tagMark >> 1
 	keyBits    = 0xff
 
 	// A name is an ID of fixed width, so that names sort as IDs do.
@@ -45,9 +44,6 @@ func (a ID) number() uint64 { return a.seq & maxNumber }
 func (a ID) hasTagOf(b ID) bool { return a.tag() == b.tag() }
 
 func (a ID) numbered(n uint64) ID { return ID{a.ms, a.seq&^maxNumber | n} }
-
-// isEntrys is false for a second ID, and for the start of a run.
-func (a ID) isEntrys() bool { return a.tag()&secondMark == 0 && a.number() > 0 }
 
 // minted reports whether a host may have given this ID.
 func (a ID) minted() bool { return a.tag()/tagMark == 1 && a.ms < 1e13 }

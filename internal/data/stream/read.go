@@ -246,18 +246,18 @@ func (s *stream) locate(cursor ID) (_ ID, isPlace, isSure bool) {
 		return cursor, false, true
 	}
 	last, known := s.lastOf(cursor.tag())
-	deleted, expired := int64(cursor.ms) <= s.Ends.Deleted, int64(cursor.ms) <= s.Ends.Expired
+	ended := int64(cursor.ms) <= s.EndedAt
 	switch {
 	case !s.whole() && (known || s.mintedHere(cursor)): // its run may be on its way
 		return cursor, true, true
 	case known: // it is past the last if its reader has crossed a split, or the stream is from a backup
-		return earlier(cursor, last), true, cursor.number() <= last.number() || deleted
+		return earlier(cursor, last), true, cursor.number() <= last.number() || ended
 	case s.has(lateRow+cursor.numbered(0).name()) || s.has(runRow+cursor.name()):
 		return cursor, true, true
 	case s.graph().byTag[cursor.tag()] != nil:
-		return s.runs.byTag[cursor.tag()].start, true, deleted
-	case s.mintedHere(cursor) && (deleted || expired || s.runs.top.after(cursor)): // and otherwise it may be only a moment ahead of this copy
-		return ID{}, false, s.hasHadNone(cursor, deleted, expired)
+		return s.runs.byTag[cursor.tag()].start, true, ended
+	case s.mintedHere(cursor) && (ended || s.runs.top.after(cursor)): // and otherwise it may be only a moment ahead of this copy
+		return ID{}, false, s.hasHadNone(cursor, ended)
 	}
 	return cursor, false, true
 }

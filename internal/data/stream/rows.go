@@ -93,10 +93,10 @@ type Rows struct {
 	Value func(name string) (_ []byte, ok bool)
 	// Holds is nil if the copy has all the rows that its head names. Otherwise it reports whether the copy has
 	// those from the log that wrote one row: up to that row, or onward too.
-	Holds  func(name string, onward bool) bool
-	Lacks  func(frontier.Frontier) bool // if Holds is set: the copy lacks what some records have made of the key
-	Merges bool                         // a merge is bringing some of those
-	Ends   record.StreamEnds
+	Holds   func(name string, onward bool) bool
+	Lacks   func(frontier.Frontier) bool // if Holds is set: the copy lacks what some records have made of the key
+	Merges  bool                         // a merge is bringing some of those
+	EndedAt int64                        // streams that were deleted, or have expired, gave IDs up to that time
 	// HasComeBack reports whether a renewal has brought back a row that some island had hidden. It is nil if none has.
 	HasComeBack func(name string) bool
 	Now         int64

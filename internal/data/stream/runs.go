@@ -248,11 +248,11 @@ func (g *graph) missed(at ID, seen map[uint64]ID, parts []replay) []replay {
 	return parts
 }
 
-// mint gives a start that is above all IDs, with a tag of its own. mark is secondMark or 0.
-func (s *stream) mint(mark uint64) ID {
+// mint gives a start that is above all IDs, with a tag of its own.
+func (s *stream) mint() ID {
 	g := s.graph()
 	for random := rand.New(rand.NewPCG(s.Seed, g.top.seq)); ; {
-		if tag := newTag(random.Uint64()&^secondMark|mark, s.Key); g.byTag[tag] == nil {
+		if tag := newTag(random.Uint64(), s.Key); g.byTag[tag] == nil {
 			g.top = beforeRun(tag).above(g.top.numbered(maxNumber))
 			return g.top
 		}
@@ -268,13 +268,13 @@ func (s *stream) begin(tips ...ID) ID {
 		g.missed(tips[i], seen, nil)
 		ways[i] = g.missed(tips[1-i], seen, nil)
 		for j := range ways[i] {
-			ways[i][j].start = s.mint(secondMark)
+			ways[i][j].start = s.mint()
 		}
 	}
 	if len(tips) == 0 {
 		g.top = later(g.top, ID{ms: s.Since})
 	}
-	r.start = s.mint(0)
+	r.start = s.mint()
 	for i, tip := range tips {
 		next, before := r.start, g.byTag[tip.tag()].before+tip.number()
 		for _, part := range slices.Backward(ways[i]) {
@@ -338,11 +338,9 @@ func (s *stream) alike(tips []ID) (i, j int) {
 }
 
 // forget marks the runs that have become spent. It removes their rows only once every copy has the mark, and so the trims
-// before it: an entry that outlived its run would look new. And only once no entry has a lower ID, so that its
-// readers can start again from the first. A run that is kept keeps the ends of those that it follows.
+// before it: an entry that outlived its run would look new. A run that is kept keeps the ends of those that it follows.
 func (s *stream) forget(tip ID) {
 	g, needed := s.graph(), map[uint64]bool{}
-	oldest, anyLeft := s.oldest()
 	var gone []*run
 	for _, r := range g.all {
 		_, hasEntries := s.LastWith(float64(r.start.tag()))
@@ -351,12 +349,15 @@ func (s *stream) forget(tip ID) {
 		})
 		if end := endRow + decimal(r.start.tag()); r.spent && !s.isSpent(r.last) {
 			s.put(end, record.Lasting+r.last.name()+spentMark)
-		} else if r.spent && len(gone) < maxForgotten && s.Everywhere(end) && (!anyLeft || oldest.after(r.last)) {
+		} else if r.spent && s.Everywhere(end) {
 			gone = append(gone, r)
-			continue
 		}
-		for _, l := range r.after {
-			needed[l.end.tag()] = true
+	}
+	gone = g.beforeTheRest(gone)
+	gone = gone[:min(len(gone), maxForgotten)]
+	for _, r := range g.all {
+		for i := 0; i < len(r.after) && !slices.Contains(gone, r); i++ {
+			needed[r.after[i].end.tag()] = true
 		}
 	}
 	groups := slices.Collect(s.under(groupRow, ""))
@@ -384,6 +385,25 @@ func (s *stream) forget(tip ID) {
 			drop(endRow + tag)
 		}
 	}
+}
+
+// beforeTheRest gives those of some runs that have ended before any other began. An unknown ID of theirs then passes for no other island's; see beginsAfter.
+func (g *graph) beforeTheRest(some []*run) []*run {
+	among, first := map[*run]bool{}, lastID
+	for _, r := range some {
+		among[r] = true
+	}
+	for _, r := range g.all {
+		if !among[r] {
+			first = earlier(first, r.start)
+		}
+	}
+	for _, r := range slices.SortedFunc(slices.Values(some), func(a, b *run) int { return b.last.compare(a.last) }) {
+		if !first.after(r.last) {
+			first = earlier(first, r.start)
+		}
+	}
+	return slices.DeleteFunc(some, func(r *run) bool { return !first.after(r.last) })
 }
 
 // Tend is a host's chore after a merge. It joins the runs, so that readers can go on, and removes rows that nothing needs.

@@ -220,7 +220,7 @@ func (s *stream) beginWaiting(earlier *run, open []ID) ID {
 			tips, s.runs.top = append(tips, last), later(s.runs.top, last)
 		}
 	}
-	r := &run{start: s.mint(0), listed: true, waits: true, needs: s.Side.Has}
+	r := &run{start: s.mint(), listed: true, waits: true, needs: s.Side.Has}
 	for _, tip := range tips {
 		r.after = append(r.after, link{end: tip})
 		if earlier := s.graph().byTag[tip.tag()]; earlier != nil {

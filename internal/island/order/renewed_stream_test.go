@@ -71,6 +71,10 @@ func TestNoReaderGetsARenewedStreamsEntriesAgainInSilence(t *testing.T) {
 		"c XADD third; " + streamRenewedAtB + "a expires; a XADD new; a meets c",
 		streamRenewedAtB + "a expires; c XADD third; a meets c",
 		streamRenewedAtB + "a expires; a XADD new; a expires; a XADD newer",
+		// Two streams that began apart are joined, and one of them expires on a site that has not heard of that.
+		"a XADD first; c XADD second; a meets c; b XADD third; c expires; c meets b",
+		"c XADD first; b XADD second; a meets c; a expires; a XADD third; b meets c; c renews",
+		"b XADD first; c meets b; a XADD second; c expires; c meets a; a expires; c renews",
 	} {
 		if missed, repeated, _ := readersOf(story); missed+repeated > 0 {
 			t.Errorf("%s: %d are missed, and %d readers got one again", story, missed, repeated)

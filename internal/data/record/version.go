@@ -19,6 +19,7 @@ import (
 //
 // An end, a change of deadline or a pin can take increments away. From then on, the versions on that base list the place of each
 // cell, the greatest first. A write's place is above all that it has seen, and a mark raises its cell's.
+// So do all versions of a key that has a head, which may beat a cell and not its next write.
 //
 //	plain  = prefix, "-", increments, and for a counter "-", total
 //	placed = prefix, "-q", the places with "_" between them
@@ -67,7 +68,7 @@ func (s State) stringVersion(v *view) string {
 	if !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !a.isOpaque() }) {
 		return ""
 	}
-	if v.hasPlainVersion() && !v.underHead {
+	if v.hasPlainVersion() && !s.HasHead() {
 		return v.winner.version()
 	}
 	var places []string

@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/record/recordtest"
 	"atoll/internal/data/wire"
@@ -290,5 +291,28 @@ func TestTheLatestDeadlineIsKeptExactly(t *testing.T) {
 		if got := record.ReadState(wire.NewReader(h.state.Append(nil))).Deadline(); got != op.Delta {
 			t.Errorf("the deadline is %d, want %d", got, op.Delta)
 		}
+	}
+}
+
+// The south counts on its DEL, beside a loser that has expired. The west's host has a later floor, and counts on a blank base.
+func TestAVersionRisesWhenALoserIsDroppedUnderABlankBase(t *testing.T) {
+	north, south, west := newHost(1), newHost(2), newHost(3)
+	north.live([]timedOp{{0, set("40")}}, 0)
+	south.state = north.state
+	south.do(minute(1), del)
+	west.state = south.state
+	north.live([]timedOp{{0, expireAt(minute(2))}}, 2)
+	south.do(minute(3), incr(1))
+	south.state = record.Join(south.state, north.state)
+
+	count := incr(2)
+	count.Under = &record.Floor{Times: [7]int64{minute(2), minute(2), minute(2)}}
+	west.do(minute(3), count)
+	before := record.Join(west.state, south.state)
+	count = incr(4)
+	count.Gone = func([]frontier.Dot, frontier.Dot) bool { return true }
+	south.do(minute(4), count)
+	if after := record.Join(before, south.state); show(after) != `"7"` || after.Version() <= before.Version() {
+		t.Errorf("it has gone from %s at %s to %s at %s", show(before), before.Version(), show(after), after.Version())
 	}
 }

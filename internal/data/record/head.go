@@ -114,21 +114,21 @@ func (h *Head) settle() {
 func (h *Head) topOf(t Type) rank {
 	top := h.tops[t]
 	for i := 0; h.pinned && i < len(h.lives); i++ {
-		if l := &h.lives[i]; l.kind == t {
-			top = top.max(h.pinnedRank(t, l.pinned))
+		if l := &h.lives[i]; l.kind == t && l.pinned != 0 {
+			top = top.max(h.pinnedRank(t, l.latest, l.pinned))
 		}
 	}
 	return top
 }
 
-// pinnedRank is the rank that a pin gives the edits of a type. It has none if it would beat a collection that is not the write in doubt.
-func (h *Head) pinnedRank(t Type, pinned int64) rank {
+// pinnedRank is that of the edits of a life that have a pin. The pin counts only if all the collections that it lifts them above are writes in doubt.
+func (h *Head) pinnedRank(t Type, birth rank, pinned int64) rank {
 	for other := TypeHash; pinned != 0 && other < Types; other++ {
-		if h.tops[other].compare(h.tops[t]) > 0 && !h.pins.cover(h.topsBy[other]) {
-			return rank{}
+		if other != t && h.tops[other].compare(birth) > 0 && !h.pins.cover(h.topsBy[other]) {
+			return birth
 		}
 	}
-	return rank{stamp: pinned}
+	return birth.max(rank{stamp: pinned})
 }
 
 // raiseType takes in a cell of a type.

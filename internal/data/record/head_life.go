@@ -241,7 +241,7 @@ func (h *Head) mayStand(l *headLife) bool {
 // stands reports whether the cells of a hash that have a birth and a pin are unbeaten.
 // A pin outranks a string only by voiding it, since that tells whose write the string was.
 func (h *Head) stands(l *headLife, birth rank, pinned int64) bool {
-	if birth.compare(h.tops[TypeString]) <= 0 || birth.max(h.pinnedRank(l.kind, pinned)).compare(h.rivalTop(l.kind)) < 0 {
+	if birth.compare(h.tops[TypeString]) <= 0 || h.pinnedRank(l.kind, birth, pinned).compare(h.rivalTop(l.kind)) < 0 {
 		return false
 	}
 	return !h.isDeleted(l, birth.dot, pinned)

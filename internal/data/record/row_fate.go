@@ -39,7 +39,7 @@ func (h *Head) placeOf(a *Sibling) (*headLife, rank) {
 // rankOf is that of a cell against other types. A hash is of no use in part, so its cells go by the birth of their life.
 func (h *Head) rankOf(l *headLife, birth rank, a *Sibling) rank {
 	if l.kind == TypeHash {
-		return birth.max(h.pinnedRank(l.kind, a.in.pinned))
+		return h.pinnedRank(l.kind, birth, a.in.pinned)
 	}
 	return a.rank()
 }

@@ -19,7 +19,8 @@ import (
 //
 // An end, a change of deadline or a pin can take increments away. From then on, the versions on that base list the place of each
 // cell, the greatest first. A write's place is above all that it has seen, and a mark raises its cell's.
-// So do all versions of a key that has a head, which may beat a cell and not its next write.
+// So do all versions of a key that has a head, which may beat a cell and not its next write. And so do those on a blank base,
+// which adds up cells on other bases.
 //
 //	plain  = prefix, "-", increments, and for a counter "-", total
 //	placed = prefix, "-q", the places with "_" between them
@@ -55,7 +56,7 @@ func (s State) Written() bool { return len(s.siblings) > 0 }
 func (s State) SameVersion(t State) bool {
 	if len(s.siblings) == 1 && len(t.siblings) == 1 && !s.HasHead() && !t.HasHead() {
 		a, b := &s.siblings[0], &t.siblings[0]
-		if a.isPlain() && b.isPlain() {
+		if a.isPlain() && b.isPlain() && !a.base.isBlank() {
 			return a.sameVersion(b)
 		}
 		x, y := a.life.orNone().end, b.life.orNone().end
@@ -68,7 +69,7 @@ func (s State) stringVersion(v *view) string {
 	if !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !a.isOpaque() }) {
 		return ""
 	}
-	if v.hasPlainVersion() && !s.HasHead() {
+	if v.hasPlainVersion() && !s.HasHead() && !v.winner.base.isBlank() {
 		return v.winner.version()
 	}
 	var places []string
@@ -142,7 +143,7 @@ func (v *view) hasPlainVersion() bool {
 		return v.winner.isPlain()
 	}
 	top := v.top()
-	return v.winner.base.compare(&top) >= 0 && !slices.ContainsFunc(v.cells, func(c cell) bool { return !c.isPlain() && (!c.beaten || top.isBlank()) })
+	return v.winner.base.compare(&top) >= 0 && !slices.ContainsFunc(v.cells, func(c cell) bool { return !c.isPlain() && !c.beaten })
 }
 
 func (v *view) lastStep() (step uint64) {

@@ -206,7 +206,11 @@ func (s *stream) reach(r *run) ID {
 	gap := s.search(tag, func(id ID, rank int) bool {
 		return rank >= unheld && id.number()-held.number() != uint64(rank-unheld+1)
 	})
-	return later(s.sharedUpTo(s.before(tag, gap)), r.start)
+	reach, endName := s.sharedUpTo(s.before(tag, gap)), endRow+decimal(tag)
+	if end, ok := s.mark(endName); ok && s.Holds(endName, false) && s.Holds(end.name(), false) { // its row has kept the entry's record, or is under the floor
+		reach = later(reach, end)
+	}
+	return later(reach, r.start)
 }
 
 // tips gives the ends of the ready runs that no ready run follows. Those of runs that wait come apart, the earliest first.

@@ -108,3 +108,27 @@ func TestAReaderGetsWhatWasAddedToACopyThatWasPutBack(t *testing.T) {
 		t.Errorf("the stream has %v, and its reader got %v", north.entries(), f.got)
 	}
 }
+
+// The south goes on with its run, and a cut merge brings the north only a later entry of that. The north's own run follows one that it has removed.
+func TestARemovedEntryHoldsUpNoRunThatFollowsIt(t *testing.T) {
+	sites := newLogSites(2)
+	north, south := sites[0], sites[1]
+	south.write("XADD k * n 1")
+	removed := south.write("XADD k * n 2")[0]
+	north.merge(south.site)
+	north.write("XADD k * n 3")
+	north.write("XDEL k %s", removed)
+	south.write("XADD k * n away")
+	south.write("XADD k * n ahead")
+	ahead := (*south.all)[len(*south.all)-1]
+	north.store.Apply(ahead)
+	north.held = north.held.Add(ahead.Range)
+	north.write("XADD k * n 4")
+	var got []string
+	for _, value := range entriesIn(north.read("XREAD STREAMS k 0")) {
+		got = append(got, value)
+	}
+	if fmt.Sprint(got) != "[1 3 4]" {
+		t.Errorf("the reader got %v", got)
+	}
+}

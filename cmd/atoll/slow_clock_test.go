@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/client"
 	"atoll/test/drill/meshtest"
 )
 
@@ -95,4 +96,22 @@ func TestARestoreFromAFastClockAsksWhichIsRight(t *testing.T) {
 	s.expectQuestion("restore", backup)
 	s.run("restore", backup, "--clock", "wall")
 	s.expectMoved(-30 * time.Minute)
+}
+
+func TestAStreamsDeadlineMovesWithTheOthers(t *testing.T) {
+	s, file := newSlowMesh(t), filepath.Join(t.TempDir(), "keys.jsonl")
+	s.run("del", "login")
+	app, err := client.New(client.Options{Addrs: s.mesh.Addrs("hq-0")})
+	meshtest.Must(t, err)
+	defer app.Close()
+	for _, command := range [][]any{{"XADD", "log", "*", "what", "fire"}, {"EXPIRE", "log", 3600}} {
+		_, err := app.Do(t.Context(), command...)
+		meshtest.Must(t, err)
+	}
+	s.run("export", file, "--clock", "wall")
+	s.run("del", "log")
+	s.run("import", file, "--clock", "wall")
+	if left, err := app.Do(t.Context(), "TTL", "log"); err != nil || left.(int64) < 3000 || left.(int64) > 3600 {
+		t.Errorf("the stream has %v s left (%v), want about an hour", left, err)
+	}
 }

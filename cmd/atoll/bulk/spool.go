@@ -88,13 +88,12 @@ func (s *Spool) read(each func(backup.Record) error) error {
 	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	each = s.graphs.weave(each)
-	return backup.Read(s.file, func(r backup.Record) error {
+	return backup.Read(s.file, s.graphs.weave(func(r backup.Record) error {
 		if !r.ExpiresAt.IsZero() {
 			r.ExpiresAt = r.ExpiresAt.Add(s.delay)
 		}
 		return each(r)
-	})
+	}))
 }
 
 // SpoolBackup checks a backup, and keeps its keys that have the prefix.

@@ -66,6 +66,9 @@ func (c *checker) answers() {
 		if o.Cmd == "outcome" && c.Jams && c.phaseAt(o.Start).strains(o.Node) {
 			known = append(known, tryAgain)
 		}
+		if o.Web && strings.Contains(o.Error, "present users") { // each request is a login
+			known = append(known, tryAgain)
+		}
 		if o.Cmd == "once" && strings.Contains(o.Error, "settled as NOT_SAVED") {
 			known = []string{"ERR"}
 		}

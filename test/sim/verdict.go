@@ -174,21 +174,24 @@ func (w *World) floors() (all []*record.Floor) {
 // dumps reads every running node. The floorless ones leave out what a rising floor
 // changes: the versions of missing keys, and the part of a fingerprint that freeing drops.
 func (w *World) dumps(at time.Duration) (whole, floorless []check.Dump) {
+	// A read lets time pass, in which a host may drop a life. So all the fingerprints come first, from the instant of agreement.
 	for _, m := range w.machines {
-		if m.Running() {
-			all, part := w.dump(m, at)
-			whole, floorless = append(whole, all), append(floorless, part)
+		if !m.Running() {
+			continue
 		}
+		all, part := check.Dump{Node: m.index, At: at}, check.Dump{Node: m.index, At: at}
+		if store := m.Node.Store(); store != nil {
+			all.Fingerprint, part.Fingerprint = fmt.Sprintf("%x", fingerprint(store)), fmt.Sprintf("%x", store.Stats().Fingerprint)
+		}
+		whole, floorless = append(whole, all), append(floorless, part)
+	}
+	for i := range whole {
+		w.readEntries(w.machines[whole[i].Node], &whole[i], &floorless[i])
 	}
 	return whole, floorless
 }
 
-func (w *World) dump(m *Machine, at time.Duration) (whole, floorless check.Dump) {
-	whole, floorless = check.Dump{Node: m.index, At: at}, check.Dump{Node: m.index, At: at}
-	if store := m.Node.Store(); store != nil {
-		whole.Fingerprint = fmt.Sprintf("%x", fingerprint(store))
-		floorless.Fingerprint = fmt.Sprintf("%x", store.Stats().Fingerprint)
-	}
+func (w *World) readEntries(m *Machine, whole, floorless *check.Dump) {
 	var keys [][]byte
 	for key := range uint32(w.Keys) {
 		keys = append(keys, []byte(keyName(key)))
@@ -204,7 +207,6 @@ func (w *World) dump(m *Machine, at time.Duration) (whole, floorless check.Dump)
 		}
 		floorless.Entries = append(floorless.Entries, w.entry(uint32(i), info))
 	}
-	return whole, floorless
 }
 
 func (w *World) entry(key uint32, info store.Info) check.Entry {

@@ -174,3 +174,23 @@ func TestADelInACutMergeSparesAMemberOfASetThatItsSideHadNotSeen(t *testing.T) {
 		}
 	})
 }
+
+// The cache has no copy of those rows to carry, and has left the only keepers that have them.
+func TestADelTakesTheMembersThatOnlyItsCacheHasShown(t *testing.T) {
+	onSeeds(t, thinSite, withFarCache(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(5 * time.Second)
+		b.runs("b-2", "XADD log * n 1; EVAL redis.call('SADD',KEYS[1],'ana') 1 crew")
+		b.Do("{do: split, sides: [[a, b-2], [rest]]}")
+		b.RunUntil(electionLimit, func() bool { return b.Machine("b-2").Node.Status().Host == "a-0" })
+		b.Run(3 * time.Second)
+		b.runs("b-2", "DEL log; DEL crew")
+		b.healFarSite()
+		for _, key := range []string{"log", "crew"} {
+			if got := b.contents(b.Machine("a-1"), key); !strings.HasPrefix(got, "missing") {
+				b.t.Errorf("%s is back as %q", key, got)
+			}
+		}
+	})
+}

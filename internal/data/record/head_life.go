@@ -50,7 +50,7 @@ type removalForm uint8
 
 const (
 	takes       removalForm = iota
-	beatsLacked             // its host had too many of those rows to tell them from the rest, so all are conflicts
+	beatsLacked             // an app may have seen some of those rows, and its host could not tell which. So all are conflicts
 	empties                 // it is the removal of the last member, and beats nothing. It hides cells whose tombs a merge has yet to bring
 	removalForms
 )

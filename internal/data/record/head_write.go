@@ -290,7 +290,7 @@ func (h *Head) Retimed(s State, op *Op, w Write) (next State, hidden []Sibling) 
 // Unheld says which rows a host lacks, since a split has cut their merge short.
 type Unheld struct {
 	Records frontier.Frontier
-	// Mixed says that some of those rows have come even so, and that the host has not removed them one by one.
+	// Mixed says that an app may have seen some of those rows, and that the host has not removed them one by one.
 	Mixed bool
 }
 

@@ -115,6 +115,7 @@ type Op struct {
 	Kind       Kind
 	Cond       Cond
 	WantOld    bool
+	SawRows    bool               // its node may have shown rows of its key that it cannot carry, and that the host may lack
 	Several    bool               // its command writes other keys too
 	Shared     bool               // in a request's first Op: the request has several commands
 	Pace       Pace               // of the request, if this is its first Op. It travels only to a keeper
@@ -210,7 +211,8 @@ const (
 	opPaceShift     = 17
 	opSpares        = 1 << 19
 	opShared        = 1 << 20
-	opUnknown       = 1 << 21
+	opSawRows       = 1 << 21
+	opUnknown       = 1 << 22
 )
 
 func (op *Op) hasValue() bool {
@@ -228,6 +230,9 @@ func (op Op) Append(b []byte) []byte {
 	head := uint64(op.Kind&15)<<opKindShift | uint64(op.Kind>>4)<<opHighKindShift | uint64(op.Cond)<<opCondShift | uint64(op.Pace)<<opPaceShift
 	if op.WantOld {
 		head |= opWantsOld
+	}
+	if op.SawRows {
+		head |= opSawRows
 	}
 	if op.Several {
 		head |= opSeveral
@@ -289,7 +294,7 @@ func ReadOp(r *wire.Reader) (op Op) {
 func (op *Op) Read(r *wire.Reader) {
 	head := r.Uint()
 	op.Kind, op.Cond = Kind(head>>opKindShift&15|head>>opHighKindShift&15<<4), Cond(head>>opCondShift&7)
-	op.WantOld, op.Several = head&opWantsOld != 0, head&opSeveral != 0
+	op.WantOld, op.Several, op.SawRows = head&opWantsOld != 0, head&opSeveral != 0, head&opSawRows != 0
 	op.Pace, op.Shared = Pace(head>>opPaceShift&3), head&opShared != 0
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)

@@ -137,7 +137,7 @@ func (s *sequencer) removed(st *step, state record.State, head *record.Head, w r
 		head = head.DeletingStream(stream.LatestTime(s.draftOf(st.op.Key, head).Index))
 	}
 	unheld := record.Unheld{Records: s.unheld(st.op.Key, head)}
-	unheld.Mixed = len(unheld.Records.Intersect(head.Live)) > 0 && !s.takeRowsAhead(st, head, unheld.Records)
+	unheld.Mixed = len(unheld.Records.Intersect(head.Live)) > 0 && (!s.takeRowsAhead(st, head, unheld.Records) || st.op.SawRows)
 	w.Dot = s.builder.Next()
 	next, hidden = head.Removed(state, &st.op, unheld, w)
 	return next, s.unaged(state, hidden)

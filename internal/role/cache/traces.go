@@ -196,6 +196,16 @@ func (f *Front) rememberedRows(key []byte, held frontier.Frontier) frontier.Fron
 	return live
 }
 
+// markSawRows keeps a DEL from sparing members that this node has shown, if a source with held lacks them.
+func (f *Front) markSawRows(j *job, held frontier.Frontier) {
+	var shown shownRows
+	for i := 0; f.hasAllShown != f.keeper && i < len(j.ops); i++ {
+		if op := &j.ops[i]; (op.Kind == record.Del || op.Kind == record.Expire) && !record.IsRow(op.Key) && !held.Covers(shown.of(&f.served, op.Key)) {
+			op.SawRows = true
+		}
+	}
+}
+
 // lacksRows reports whether a write needs rows that a split has taken. It is refused at once, since the gifts that may bring them would wait behind it.
 func (f *Front) lacksRows(j *job) bool {
 	return j.ops != nil && !f.Direct() && len(f.Barrier.OutOfIsland(f.rowFloor(j).Minus(f.Held()))) > 0

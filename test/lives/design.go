@@ -322,7 +322,7 @@ func (k *island) run(c command, id, now int, next func() dot) bool {
 			}
 		}
 		if s.tallies = tallies(v.group[c.row]...); len(s.tallies) == 0 {
-			s.saw = row.ctx
+			s.saw = row.ctx.join(k.head.ctx)
 		}
 	}
 	own := slices.IndexFunc(s.tallies, func(t tally) bool { // a log goes on with a tally only from its last write of the row

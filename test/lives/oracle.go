@@ -182,7 +182,7 @@ func (w *world) record(k known, c command) *fact {
 			}
 		}
 		if a.value[f.row] == 0 {
-			f.outranks = f.knew.row[f.row]
+			f.outranks = f.knew.row[f.row] | f.knew.head
 		}
 		if f.row == 0 {
 			if base = rival(a.tops, str); base > max(a.tops[str], a.tops[cleared]) {

@@ -33,7 +33,7 @@ type Head struct {
 	// Exists says that a member shows. That is the word of the head's writers, for those who have no rows. See Showing.
 	Exists bool
 	Sure   bool              // that word is exact for a holder of all the rows
-	Live   frontier.Frontier // the records that can have written a row which shows
+	Live   frontier.Frontier // the records that can have written a rival in a row
 
 	facts
 	past   frontier.Frontier
@@ -107,7 +107,24 @@ func (h *Head) settle() {
 		}
 		h.Exists = h.Exists || l.shows
 	}
-	h.Sure = h.Sure || len(h.Live) == 0
+	h.Sure, h.Live = h.Sure || h.Candidates() == 0, h.Live.Union(h.lastTombs())
+}
+
+// lastTombs is the records of the lives that have been emptied since the last DEL. Their tombs are rivals of a new life's cells.
+func (h *Head) lastTombs() (records frontier.Frontier) {
+	for i := len(h.removals) - 1; i >= 0 && h.removals[i].form == empties; i-- {
+		r := &h.removals[i]
+		if r.kind != h.Type || len(r.lives) == 0 {
+			continue
+		}
+		first := frontier.Dot{Origin: r.lives[0].Origin, Seq: r.lives[0].First}
+		if l := h.lifeOf(first); l != nil {
+			records = records.Union(l.records)
+		} else if first.Origin == r.dot.Origin { // it has been forgotten
+			records = records.Add(frontier.Range{Origin: first.Origin, First: first.Seq, Last: r.dot.Seq})
+		}
+	}
+	return records
 }
 
 // topOf is the highest rank of a type's cells, against other collections.

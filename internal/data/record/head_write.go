@@ -107,7 +107,7 @@ func (n *headWrite) fuseShown(from uint64, adds bool) *headLife {
 func (n *headWrite) state() (next State, hidden []Sibling) {
 	sure := n.Sure
 	n.settle()
-	sure = sure || len(n.Live) == 0
+	sure = sure || n.Candidates() == 0
 	for i := range n.lives {
 		if l := &n.lives[i]; l.shows {
 			l.notice = frontier.Dot{}

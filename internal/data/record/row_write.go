@@ -45,6 +45,20 @@ func (h *Head) Rejoined(row, next State, e *Edit, open *Op, dot frontier.Dot) (_
 	return next.leaving(Write{Dot: dot}, append(kept, next.siblings...)), hidden
 }
 
+// Follow has the count from nothing that the record at dot begins in s follow all that h has seen.
+// Otherwise it would lose to a tomb that its head knew of, and that its host lacked.
+func (h *Head) Follow(s State, dot frontier.Dot) {
+	var context []frontier.Dot
+	for _, r := range h.past {
+		context = append(context, lastOf(r))
+	}
+	for i := range s.siblings {
+		if a := &s.siblings[i]; a.Dot == dot && !a.base.exists && len(a.tallies) > 0 {
+			a.saw = new(mergeContexts(nil, a.seen(), context))
+		}
+	}
+}
+
 // A count takes no more than smallCell bytes, as a rule. It stays in its row, since a renewal adds it to the new one.
 const smallCell = 128
 

@@ -151,3 +151,16 @@ func TestAnExpiryInACutMergeMakesNoConflictOfTheMembersToCome(t *testing.T) {
 		}
 	}
 }
+
+// Site a has the head that follows the removal, and not its tomb.
+func TestACountInACutMergeOutlastsARemovalThatItsHeadKnew(t *testing.T) {
+	for _, kind := range []string{" hash", " zset"} {
+		for _, end := range []string{"b remove T g", "b DEL"} {
+			story := strings.ReplaceAll("b put T f; b put T g; a meets b; b remove T f; "+end+"; a glimpses b; a add T f", " T", kind)
+			x, problem := tellToTheHeal(strings.Split(story, ";"))
+			if shown, _ := x.sites["a"].shown(); problem != "" || shown != 4 || x.sites["a"].listed != 0 {
+				t.Errorf("%s shows %d and lists %d; %s", story, shown, x.sites["a"].listed, problem)
+			}
+		}
+	}
+}

@@ -29,6 +29,7 @@ type opened struct {
 // An openRow is the row that an op is running on. That op sees only the row's rivals; see record/row_write.go.
 type openRow struct {
 	key          []byte
+	hadValue     bool // for an increment
 	hides        bool // and only then are there these two
 	whole, shown record.State
 }
@@ -166,7 +167,10 @@ func (s *sequencer) runOnRivals(st *step, o *opened) record.Result {
 	row, dot, several, stamp := s.state(st), s.builder.Next(), st.op.Several, s.turns.stamp
 	if o.row = (openRow{key: st.op.Key}); o.head.Hides(o.kind, row) {
 		row = row.Clone()
-		o.row = openRow{st.op.Key, true, row, o.head.Shown(o.kind, row)}
+		o.row = openRow{key: st.op.Key, hides: true, whole: row, shown: o.head.Shown(o.kind, row)}
+	}
+	if st.op.Kind.Adds() {
+		_, o.row.hadValue = o.head.Shown(o.kind, row).Value(nil)
 	}
 	st.op.Several = false // the head has the ties
 	s.turns.stamp = max(stamp, row.Stamp(), o.edit.Born, o.head.LeastStamp(o.kind, dot))
@@ -185,6 +189,9 @@ func (s *sequencer) wholeRow(state record.State, hidden []record.Sibling) (recor
 	o, dot := &s.opened, s.builder.Next()
 	switch row := &o.row; {
 	case state.WrittenAt(dot):
+		if !row.hadValue && s.unheld(o.step.op.Key, &o.head) != nil {
+			o.head.Follow(state, dot)
+		}
 		e := &o.edit
 		e.Room, e.Evicted, e.Follows = s.expiredRoom, 0, frontier.Dot{Origin: dot.Origin, Seq: max(s.firstDot.Seq-1, 1)}
 		next, lost := o.head.Rejoined(o.head.Unaged(o.kind, row.whole, s.store.Horizon()), state, e, &o.step.op, dot)

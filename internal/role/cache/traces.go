@@ -196,11 +196,11 @@ func (f *Front) rememberedRows(key []byte, held frontier.Frontier) frontier.Fron
 	return live
 }
 
-// markSawRows keeps a DEL from sparing members that this node has shown, if a source with held lacks them.
-func (f *Front) markSawRows(j *job, held frontier.Frontier) {
+// markSawRows keeps a DEL from sparing members that this node has shown, and that its source lacks.
+func (f *Front) markSawRows(j *job) {
 	var shown shownRows
-	for i := 0; f.hasAllShown != f.keeper && i < len(j.ops); i++ {
-		if op := &j.ops[i]; (op.Kind == record.Del || op.Kind == record.Expire) && !record.IsRow(op.Key) && !held.Covers(shown.of(&f.served, op.Key)) {
+	for i := 0; !f.Direct() && i < len(j.ops); i++ {
+		if op := &j.ops[i]; (op.Kind == record.Del || op.Kind == record.Expire) && !record.IsRow(op.Key) && !f.Held().Covers(shown.of(&f.served, op.Key)) {
 			op.SawRows = true
 		}
 	}

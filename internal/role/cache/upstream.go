@@ -109,7 +109,6 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 			return true
 		}
 		f.outrank(j)
-		f.markSawRows(j, held)
 		out.carried, out.follows = f.carry(j, held), j.follows.Union(f.Barrier.Unmerged(held).Minus(f.Barrier.Exempt())).Minus(j.own).Union(asked)
 		if slices.ContainsFunc(j.keys, isID) { // it may be ordered in a later epoch, by a host that lacks this one's end
 			out.follows = out.follows.Union(f.Barrier.Following().Own())

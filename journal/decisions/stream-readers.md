@@ -45,20 +45,45 @@ A reader that begins anew after an expiry has the same ID whether it had all of 
 | Guess that it had them | The last design. It skipped. |
 | Guess that it had none | It repeats. |
 | Name the expired entries in the new stream's first run | Not enough: the reader can begin anew in a third island's run. |
-| Mark the last expired entry in the stream, and stop a reader before any replay up to that mark, if it began elsewhere | Chosen. |
+| Mark the last expired entry in a row of the stream | Built first. It also stopped readers of a third stream's older entries, and a chore had to write it in time. |
+| Stop a reader before any replay of a life that has expired somewhere, if it began elsewhere | Chosen. A life already records that a host has passed its deadline. |
 
-The error names the replay's own start, and a reader that starts there is not stopped again. The mark is a time, so with three streams that began apart it also stops readers that had none of those entries.
+The error names the replay's own start, and a reader that starts there is not stopped again.
 
-An ID of an unknown run is right to start from the first entry only if it is older than the stream. A first run's start now says when an earlier stream under that key may have ended, and a run is forgotten only once no entry is older. Any other unknown ID gets the error as soon as the node has an entry to give. Until then it may only be a moment ahead of that node.
+An ID of an unknown run is right to start from the first entry only if all that it stands for is gone. Three things say so:
+
+- The head keeps the time up to which deleted and expired streams gave IDs. At first the removal itself said it, but that is dropped within seconds, and a tester's reader then missed the other side's older entry.
+- A first run's start says when an earlier stream under a freed key may have ended.
+- A run is forgotten only once no other began before its end.
+
+Any other unknown ID gets the error as soon as the node has a later one. Until then it may only be a moment ahead of that node.
+
+## A join fuses two lives
+
+No other chore fuses lives, so that the order of merging decides nothing. But a join's rows must be in some life, and its IDs stand for the entries of both. These are from 4,000 histories of three sites with expiries and renewals, on the real host and store:
+
+| The join's rows go | Histories with a silent repeat or a miss |
+|---|---|
+| In the life that ends first | 12. A deadline that the joining host had not heard of took the join away from under later runs. |
+| In one life, made of both | 1, which had another cause. With that fixed, 12,000 had no silent repeat, and 3 late readers (see below). |
+
+So two streams that began apart get the longer deadline at their merge, and not at the next write.
+
+## The model
+
+`test/lives/readers` has a place for each ID, three sites, writes through another site's host, merges, expiries and renewals. 20,000 histories had no fault, and without any one of its four rules some history fails. It was written after the code, from the design on paper, and found nothing new. The wrong guesses here all came from what it leaves out: caches, rows ahead of their records, removals, and lives that are dropped.
 
 ## Costs
 
 - A caught-up reader of a renewed stream now gets an error, where the guess was right for it.
 - An `XADD` has 15 bytes more. A node remembers the last entry of 4,096 to 8,192 streams.
+- The host's work on an `XADD` was not timed on a quiet machine.
 - While a split holds some of a stream's records back, each `XADD` reads the graph.
 
 ## Left
 
 - An `XADD` in a script names no last entry. It has only the records to go by, so a change of keepers in a cut merge can still swap it.
 - A writer is an app on one node. One that moves to another in a merge, even with its token, is a new writer.
-- A reader that crosses a split to a side that has ever deleted the stream is not warned.
+- A reader that crosses a split to a side which has since deleted the stream, or let it expire, is not warned.
+- If a stream was written past a deadline that only another side knew, a reader with a second ID of it gets nil for that side's older entries. It gets the error with the next entry.
+- In a split, an entry that waits for the heal gives no `STALE`, even on its writer's node. That takes a cache which has changed sides.

@@ -55,3 +55,19 @@ func TestATransactionThatWritesShowsNoHalfOfATransfer(t *testing.T) {
 		b.Do("{do: heal}")
 	})
 }
+
+// The tank has the far site's 5 and the depot still has them too. See journal/bugs/totals-show-half-a-transfer.md.
+func TestOpenATransfersTotalsShowHalfOfAnotherAfterACutMerge(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.inMergeOfATransfer()
+		b.runs("a-1", "INCRBY tank 0")
+		b.Run(1500 * ms) // for the list of keys
+		b.cutMergeShort()
+		o, sum := b.runAll("a-1", "ATOLL.EXEC 2 DECR depot 2 INCR tank")[0], int64(0)
+		for _, result := range o.Results {
+			sum += result.Number
+		}
+		b.expectFailure(o.Fate == order.Saved && sum != 100, "the totals add up to %d", sum)
+		b.Do("{do: heal}")
+	})
+}

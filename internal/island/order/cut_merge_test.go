@@ -164,3 +164,16 @@ func TestACountInACutMergeOutlastsARemovalThatItsHeadKnew(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalInACutMergeKeepsWhatHadLostToATombThatCameAhead(t *testing.T) {
+	last := record.Op{Kind: record.Del, Key: record.AppendRowKey(nil, record.TypeHash, mergedKey, "g")}
+	for end, ops := range map[string][]record.Op{"DEL": {{Kind: record.Del, Key: mergedKey}}, "SET": {{Key: mergedKey}}, "HDEL": {record.OpenOp(record.TypeHash, mergedKey, 1), last}} {
+		x, _ := tell(strings.Split("a add hash f; b meets a; a put hash g; a add hash f; b remove hash f", ";"))
+		a, b, row := x.sites["a"], x.sites["b"], record.AppendRowKey(nil, record.TypeHash, mergedKey, "f")
+		a.store.Join([]record.Entry{{Key: row, State: b.store.State(row)}, {Key: mergedKey, State: b.store.State(mergedKey)}})
+		a.do(ops...)
+		if x.goOn("a tidies; a meets b; a tidies"); a.conflicts() != 1+4 {
+			t.Errorf("after %s it lists %b", end, a.conflicts())
+		}
+	}
+}

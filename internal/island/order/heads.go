@@ -138,9 +138,22 @@ func (s *sequencer) removed(st *step, state record.State, head *record.Head, w r
 	}
 	unheld := record.Unheld{Records: s.unheld(st.op.Key, head)}
 	unheld.Mixed = len(unheld.Records.Intersect(head.Live)) > 0 && (!s.takeRowsAhead(st, head, unheld.Records) || st.op.SawRows)
+	s.archiveBuried(st.op.Key, head, unheld.Records)
 	w.Dot = s.builder.Next()
 	next, hidden = head.Removed(state, &st.op, unheld, w)
 	return next, s.unaged(state, hidden)
+}
+
+// archiveBuried comes before a removal that lacks some records. That cannot tell which cells had lost to tombs that have come ahead of those.
+func (s *sequencer) archiveBuried(key []byte, head *record.Head, lacked frontier.Frontier) {
+	if len(lacked) == 0 {
+		return
+	}
+	for _, row := range s.store.Buried(key, MaxMovedMembers) {
+		if rivals := head.Shown(head.Type, s.Latest(row)); rivals.Touches(lacked) {
+			s.add(row, record.State{}, rivals.Without(s.store.Horizon()).Losing())
+		}
+	}
 }
 
 // takeRowsAhead removes the members that have come ahead of some records, which a removal therefore cannot name. It reports false if they are too many.

@@ -112,6 +112,7 @@ func (s *sequencer) closeRows() {
 	if e.Left, e.Sure = s.memberLeft(o); !e.Left {
 		coming, _ := s.lacked(op.Key, &o.head)
 		e.Lacked = coming.Union(s.unheld(op.Key, &o.head))
+		s.archiveBuried(op.Key, &o.head, e.Lacked)
 	}
 	s.claim(&o.step)
 	op.Absent, op.RestsOn = s.absent(op, o.state), s.restsOn(op)

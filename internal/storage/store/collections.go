@@ -334,6 +334,18 @@ func (s *Store) Members(key []byte) (_ *collection.Index, _ record.Head, settled
 	return new(collection.Index), s.states.state(key).Head(), true
 }
 
+// Buried lists up to so many rows of a key whose cells have all lost to a tomb.
+func (s *Store) Buried(key []byte, most int) (rows [][]byte) {
+	defer s.mu.read().RUnlock()
+	if m := s.collections.byKey[string(key)]; m != nil && m.extras != nil {
+		m.buried.From("")(func(row string, _ float64) bool {
+			rows = append(rows, []byte(row))
+			return len(rows) < most
+		})
+	}
+	return rows
+}
+
 // MemberCount is how many of the members that a key has here are shown by a later head.
 // It is 0 unless that is all of them.
 func (s *Store) MemberCount(key []byte, head *record.Head) int {

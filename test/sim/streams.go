@@ -36,6 +36,7 @@ type follower struct {
 	key, cursor string
 	got         map[string]bool
 	reads       int
+	process     uint64 // that gave it the cursor
 }
 
 var entryInReply = regexp.MustCompile(`(\d+-\d+)\r\n(?:\*2\r\n\$1\r\nn\r\n\$\d+\r\n(\d+))?`)
@@ -128,9 +129,12 @@ func (w *World) consume(m *Machine, key, options string) {
 
 func (w *World) follow(f *follower, count int) {
 	f.reads++
-	read, own := f.reads, w.streams.lastSaved[f.m.id]
+	read, process, own := f.reads, f.m.id, w.streams.lastSaved[f.m.id]
 	f.m.readStream(f.key, fmt.Sprint("XREAD COUNT ", count, " STREAMS KEY ", cmp.Or(f.cursor, "0")), func(entries [][]string, reply stream.Reply) {
 		if reply.Refusal != "" {
+			if process == f.process { // only a restart can leave its node without what the cursor stands for
+				w.failf("streams: after %s, the reader of %s on %s is refused: %s", f.cursor, f.key, f.m.ID, reply.Refusal)
+			}
 			return
 		}
 		if f.key == wholeLog && read == f.reads && len(entries) == 0 && !reply.Withheld && own != "" && !f.got[own] {
@@ -144,7 +148,7 @@ func (w *World) follow(f *follower, count int) {
 			if earlier := w.streams.follows[value]; earlier != "" && !f.got[earlier] {
 				w.failf("streams: the reader on %s got %s as %s, before its writer's %s", f.m.ID, value, id, earlier)
 			}
-			if f.cursor, f.got[value] = id, true; f.key == wholeLog && w.streams.saved[id] == "" {
+			if f.cursor, f.got[value], f.process = id, true, process; f.key == wholeLog && w.streams.saved[id] == "" {
 				w.streams.late++
 			}
 		}

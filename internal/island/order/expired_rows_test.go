@@ -83,16 +83,32 @@ func (s *site) doInBatches(ops ...record.Op) (largest int) {
 	return largest
 }
 
+// hashOf gives a site a hash of large fields, and returns the command that replaces them all.
+func (s *site) hashOf(fields, size int) (write []record.Op) {
+	write = []record.Op{record.OpenOp(record.TypeHash, mergedKey, fields)}
+	for i := range fields {
+		row := record.AppendRowKey(nil, record.TypeHash, mergedKey, strconv.Itoa(i))
+		s.do(record.OpenOp(record.TypeHash, mergedKey, 1), record.Op{Key: row, Value: make([]byte, size)})
+		write = append(write, record.Op{Key: row, Value: []byte("v")})
+	}
+	return write
+}
+
+// There is no split, so nothing should be a conflict.
+func TestOpenAWriteOverMuchExpiredDataMakesConflictsOfIt(t *testing.T) {
+	a := newSite(1, new(int64(1000)))
+	write := a.hashOf(500, 9000)
+	a.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
+	if a.doInBatches(write...); a.losers(0) == "" {
+		t.Error(ifMended)
+	}
+}
+
 func TestAWriteOverMuchExpiredDataRunsAndKeepsItForARenewal(t *testing.T) {
 	for _, c := range []struct{ fields, size int }{{1, record.MaxValueBytes}, {500, 9000}, {MaxOldBytes/record.MaxValueBytes + 1, record.MaxValueBytes}} {
 		now := int64(1000)
 		a, b := newSite(1, &now), newSite(2, &now)
-		write := []record.Op{record.OpenOp(record.TypeHash, mergedKey, c.fields)}
-		for i := range c.fields {
-			row := record.AppendRowKey(nil, record.TypeHash, mergedKey, strconv.Itoa(i))
-			a.do(record.OpenOp(record.TypeHash, mergedKey, 1), record.Op{Key: row, Value: make([]byte, c.size)})
-			write = append(write, record.Op{Key: row, Value: []byte("v")})
-		}
+		write := a.hashOf(c.fields, c.size)
 		b.merge(a)
 		b.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1e6})
 		a.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})

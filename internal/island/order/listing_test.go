@@ -9,6 +9,23 @@ import (
 	"atoll/internal/storage/store"
 )
 
+// Earlier releases differed over these.
+func TestWhatIsListedOfAHashThatOneSideHasEnded(t *testing.T) {
+	const expiredAtB = "b put hash f; b EXPIRE 1; b reads; a put hash f; "
+	for story, want := range map[string][2]writeSet{
+		expiredAtB + "a DEL; a meets b":               {0, 0},
+		expiredAtB + "a DEL; a meets b; a put hash g": {4, 0},
+		expiredAtB + "a put string; a meets b":        {4, 0},
+		"c put hash g; a add hash g; c meets a; c add hash g; a meets c; a DEL; b add hash g; a meets b": {8, 2},
+		"b add zset g; a add hash g; b meets a; a meets b":                                               {2, 1},
+	} {
+		x, problem := tell(strings.Split(story, ";"))
+		if shown, _ := x.sites["a"].shown(); problem != "" || want != [2]writeSet{shown, x.sites["a"].conflicts()} {
+			t.Errorf("%s shows %d and lists %d, want %d; %s", story, shown, x.sites["a"].conflicts(), want, problem)
+		}
+	}
+}
+
 // The members are conflicts, though none has a rival or is archived.
 func TestAKeyWhoseMembersHaveLapsedIsAmongTheConflicted(t *testing.T) {
 	x, _ := tell(strings.Split("a put hash f; b meets a; "+expiresAtA+"b put hash g; a meets b", ";"))

@@ -322,18 +322,29 @@ func TestAMessageThatWaitsForALinkCrossesNoSplit(t *testing.T) {
 	}
 }
 
-func TestAMessageThatOvertakesItsHostsOpeningIsDelivered(t *testing.T) {
+// overtakeOpening publishes under host 1, while a subscriber's node still follows an earlier epoch of some host.
+func overtakeOpening(t *testing.T, lastHost uint64) string {
 	is := newIsland(t, "", "0")
 	host, late := is.nodes[0], is.nodes[1]
 	host.route.Host, host.route.Epoch = 1, 5
-	late.route = Route{Parent: "0", Host: 1, Epoch: 4}
+	late.route = Route{Parent: "0", Host: lastHost, Epoch: 4}
 	late.Subscribe(Topic{Name: "c"}, 1)
 	is.run(time.Second)
 	count := host.publish("c", "early")
 	is.run(time.Second)
 	late.route = Route{Open: true, Parent: "0", Host: 1, Epoch: 5}
 	is.run(time.Second)
-	expect(t, "receivers and messages", fmt.Sprint(*count, late.got), "1 [early]")
+	return fmt.Sprint(*count, late.got)
+}
+
+func TestAMessageThatOvertakesItsHostsOpeningIsDelivered(t *testing.T) {
+	expect(t, "receivers and messages", overtakeOpening(t, 1), "1 [early]")
+}
+
+// The late node still names the last host, so it has yet to meet the one that stamps the message.
+// See journal/bugs/queued-messages-crossed-a-split.md.
+func TestOpenAMessageThatOvertakesANewHostsOpeningIsLost(t *testing.T) {
+	expect(t, "receivers and messages (if it came, make this a plain test and remove the known issue)", overtakeOpening(t, 9), "1 []")
 }
 
 // Node 2 is alone when the message is published. The others may keep their epoch through its return.

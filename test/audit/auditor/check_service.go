@@ -158,10 +158,17 @@ func (o *op) failed() bool {
 	return o.Status != ok && o.Status != unmet && o.Error != abandoned && o.Cmd != "peek" && (o.Cmd != "runaway" || o.Status != "ERR") && !o.Repeat && !o.Roams
 }
 
+// mayWaitForMerge says whether o needs a collection, a history or several keys. A merge may refuse only those.
+func (o *op) mayWaitForMerge() bool {
+	_, _, isField := fieldOf(o.Key)
+	return isField || o.Via != "" || strings.HasPrefix(o.Cmd, "x") || slices.Contains([]string{
+		"add", "remove", "members", "del", "persist", "losers", "restore", "dismiss", "scan", "mget", "multi", "balance"}, o.Cmd)
+}
+
 // serves checks that a whole mesh at rest refuses nothing.
 func (c *checker) serves() {
 	for _, o := range c.Ops {
-		if p := c.during(o, mergeTime); p != nil && p.whole() && o.Cmd != "once" && !c.stillMerging(p, o) {
+		if p := c.during(o, mergeTime); p != nil && p.whole() && o.Cmd != "once" && !(c.stillMerging(p, o) && o.mayWaitForMerge()) {
 			c.timely("serves", o.Node, o.Start, o.End, !o.failed(), o)
 		}
 	}

@@ -79,3 +79,16 @@ func TestADrillBlamesTheTypeThatBroke(t *testing.T) {
 		}
 	}
 }
+
+func TestALongMergeExcusesNoRefusalOfOneString(t *testing.T) {
+	for key, broken := range map[string]int{"reg:9": 1, "hash:9#f": 0} {
+		r, _ := sound()
+		whole, apart := r.Phases[0], r.Phases[1]
+		r.Phases = []phase{whole, apart, whole, apart}
+		r.Phases[0].To, r.Phases[1].From, r.Phases[1].To, r.Phases[2].From = sec, sec, 6*sec, 6*sec
+		r.Ops = []*op{{Cmd: "get", Key: key, Start: 14 * sec, End: 14 * sec, Status: stale}}
+		if got := check(r).broken["serves"]; len(got) != broken {
+			t.Errorf("%s: %v", key, got)
+		}
+	}
+}

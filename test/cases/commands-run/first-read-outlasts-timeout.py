@@ -25,7 +25,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     replies, slowest = [], 0.0
     for _ in range(10):
         connection = kept if control else await mesh.connect("b1")
-        for _ in range(2):
+        for _ in range(1 if control else 2):
             began = time.monotonic()
             reply = await connection("GET", "beds")
             slowest = max(slowest, time.monotonic() - began)

@@ -122,3 +122,23 @@ The watch goes on. Each value was fresh when it was sent, and sent bytes cannot 
 | `key,value`, a line break, `water,12` | An editor has saved it so, as RFC 4180 allows. `water` must be 12 | A copy of `water,1250` was cut. The row must be refused |
 
 The import saves 12, and a note names the key. **This is a trade.** Refusing the row is safe in both runs, but fails ordinary files. A file that is cut just after a line break looks whole under either rule. An export always ends its rows, and a quoted cell must be closed, so both are refused when cut.
+
+## Second reading
+
+A model that wrote none of these tried to tell each pair apart, on paper, from the tables and the manual. It ran no case.
+
+| Pair | Verdict | What was tried |
+|---|---|---|
+| 1 | Stands | Round trips, timestamps and keepalives end at the proxy. So does a byte that is sent back. |
+| 2 | Stands | The gap between the write and its close is as short in run 2. No line has an answer that suits both runs. |
+| 3 | Stands while the first write is outside the node | A full window on A shows that more may wait, but not whether that is a write, or of which key. |
+| 3, with the first write in the node | **Does not stand** | See below. |
+| 4 | Stands | The bytes, the address and the timing can all be equal. |
+| 5 | Stands for a client that marks nothing. **Does not stand for the Go client** | See below. |
+| 6 | Stands, as a trade | Node 1 could hold its `OK` until every node has heard of the write. That moves the wait to each write. |
+| 7 | Stands | A far kernel's window need not shrink for 100 unread values, and the protocol has no ack by the app. Whether a watch ends once the window has closed was not checked. |
+| 8 | Stands, as a trade | CSV has no length and no end mark. |
+
+**A first write that is already in the node.** The node has its bytes before it has the second's, and can see that. It should start the second only once each earlier connection of that address has been parsed, and has started its writes of that key. That answer suits both runs, so this is no limit. The record breaks no guarantee, since the first write had no answer yet. It stays a known issue until the wait is built, or measured and rejected.
+
+**A put that the Go client resends.** Both runs of pair 5 are second attempts. The client knows that, and its token brings East the doubt, so East can tell them from a first attempt. One answer then keeps the guarantees in both: `UNCERTAIN`, until East has heard from every node that may have run the ID. In run 2 that delays 10 units until the heal or a write-off, as a share that is out of reach does. A first attempt, which is nearly every put, would not wait. Giving the units breaks two promises in run 1: that a stock holds, and that no retry of that client takes effect twice. This stays a known issue.

@@ -52,3 +52,15 @@ Atoll holds it, since a lock must not end early. `TestOpenADeadlineFromAClockTha
 These remain a known wrong answer. The loser is always in the history, and all nodes agree.
 
 A restore cannot mend them, since it makes a new write out of an old one. The way on is a record that says "these records of mine were stamped so much ahead", which every node applies when it ranks them. That changes the join, and a version must not fall when it does. So it needs a model first, and was not tried.
+
+## Second reading
+
+A model that wrote none of these tried to tell each pair apart, on paper.
+
+| Pair | Verdict | What was tried |
+|---|---|---|
+| An earlier write, after two boots or with both sites off | Stands | Files' times and the battery clock are the wall clock again. Site a bounds b's stamps only by 0:00 and 1:10, and 1:00 is within that. |
+| A key that outlives its deadline | Stands | The same readings. Ending the lock would be wrong in run 2. |
+| An earlier write, after one boot | **Does not stand,** as the section above says | The merge gives the one error. The guarantees had listed it as a limit, and now list only the first pair. |
+
+One more pair stands. A far site's link takes 350 ms each way, or 600 ms out and 100 ms back. Each round trip is the same, and so is each reading if its clock differs by 250 ms. So in a split its stamps can be off by half the difference.

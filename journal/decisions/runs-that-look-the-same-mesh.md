@@ -80,3 +80,21 @@ Node x is cut off at 0 s, and its disk is snapshotted at 1 s.
 Its folder and all packets are the same. Run 1 is any crash, after which stocks must open and outcomes settle with no operator. In run 2 the newcomers can save an ID that the mesh calls `NOT_SAVED`, and the newer folder, if it is put back, brings a take whose units have been given out again.
 
 The tests are `TestOpenASnapshotAnswersForThoseThatItsFolderTookInSince` and the two on stocks and snapshots. This is a trade too, since every crash could wait for an operator. An [older snapshot is noticed](snapshots.md).
+
+## Second reading
+
+A model that wrote none of these tried to tell each pair apart, on paper, from these runs and their tests.
+
+| Pair | Verdict | What was tried |
+|---|---|---|
+| Frozen holders | Stands, as a trade | The open case only stops processes, whose kernels still ack. But a tunnel that ends TCP acks in a real split too, so an ack proves nothing. |
+| A clock that stood still | Stands, as a trade | A packet's own timestamp could show the gap only on a connection that has them, and a proxy makes its own. |
+| A path that flaps | Stands | Nothing before 5.75 s differs, and run 2 cannot wait. |
+| A path that was never tried | Stands | Probing all pairs slowly, in calm, would find a path that is already open. This one opens only after the break. |
+| A write that left with both leaders | Stands, but see below | Any mark of "confirmed" is synced before the `OK` leaves, so a crash can fall between the two. |
+| A snapshot from after the last contact | Stands, as a trade | A file's birth time and inode roll back with the disk. |
+| A snapshot from under 10 minutes before the last contact | **Does not stand** | See below. |
+
+**The answer for both leaders' write** is open to doubt. With 100 as the winner, a confirmed increment goes to the history in both runs. With 41, run 1 is right, and in run 2 the confirmed `SET` goes there. So 41 undoes fewer confirmed writes, and a late tail already gets it. But that changes the documented rule of merges for run 2.
+
+**A snapshot from shortly before the last contact.** Other nodes have then had packets from a later state of that folder than the one that returns. They miss it only because the age is advertised every 10 minutes, and because a witness forgets it at a restart. A count of the folder's syncs in each heartbeat and ack, which witnesses save, would show the rollback. This stays a known issue.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/secret"
 	"atoll/test/drill/meshtest"
 	"atoll/test/drill/report"
 	"atoll/test/drill/scenario"
@@ -113,7 +114,7 @@ func TestADrillOfNodesThatOthersRun(t *testing.T) {
 	}
 	sc.Duration, sc.Events = 11*time.Second, nil
 	o.write("demo.yaml", string(sc.YAML()))
-	o.write("mesh.secret", "a secret for this test alone")
+	o.write("mesh.secret", string(secret.First()))
 	o.write("app.password", "sesame")
 	o.layout = []string{"demo.yaml", "--hosts=127.0.0.1", "--bind=127.0.0.1", "--port=" + strconv.Itoa(freePorts(27))}
 	o.write("nodes.json", o.must(append([]string{"layout"}, o.layout...)...))

@@ -25,7 +25,7 @@ func TestLaterSecretsKeepTheMesh(t *testing.T) {
 			t.Errorf("%s, then %s and %s", first, second, third)
 		}
 	}
-	if MeshOf(First()) == MeshOf(First()) {
+	if one, other := First(), First(); MeshOf(one) == MeshOf(other) {
 		t.Fatal("two new meshes have one name")
 	}
 }

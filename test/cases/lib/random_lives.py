@@ -41,7 +41,7 @@ class CutIslands(Islands):
         """A keeper that was serving through another when a merge was cut calls itself an unsettled cache until the heal."""
         infos = [info(n) for n in self.of(sites)]
         return (
-            all(i.get("epoch") and i["fresh"] == "1" and (i["settled"] == "1" or i["role"] == "cache") and int(i["members"]) == len(infos) for i in infos)
+            all(i.get("epoch") and i["fresh"] == "1" and (i["settled"] == "1" or i["role"] == "cache" and i["merging"] == "0") and int(i["members"]) == len(infos) for i in infos)
             and len({i["epoch"] for i in infos}) == 1
             and len({i["fingerprint"] for i in infos if i["role"] == "keeper"}) <= 1
             and (sites != self.sites or super().at_rest(sites))

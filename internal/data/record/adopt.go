@@ -81,9 +81,7 @@ func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
 	var count uint64
 	b := &s.base
 	if _, err := fmt.Sscanf(version, "%x-%x-%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &count); err != nil {
-		var branch uint64
-		_, _ = fmt.Sscanf(version, "%x-%x-%x%c%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, new(rune), &branch, &count) // it is compared below
-		b.branch = int64(branch)
+		_, _ = fmt.Sscanf(version, "%x-%x-%x.%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &b.branch, &count) // it is compared below
 	}
 	s.Stamp = max(s.Stamp, b.stamp) // a listed time is earlier if its mesh's clock has been set back
 	ok = b.dot.Origin != 0 && b.dot.Seq > 0 && b.dot.Seq <= math.MaxInt64
@@ -93,7 +91,7 @@ func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
 	} else {
 		sum, isNumber := parseWide(op.Value)
 		s.Dot, s.tallies = dot, []tally{{origin: standInOrigin, count: count, sum: sum}}
-		ok = (ok || b.compare(&base{branch: b.branch}) == 0) && isNumber && count < math.MaxInt64
+		ok = (ok || b.compare(&base{branch: b.branch}) == 0) && b.branch >= 0 && isNumber && count < math.MaxInt64
 	}
 	// Older backups give a counter's rank as its version.
 	return s, ok && r.Done() == nil && b.stamp >= 0 && op.Delta >= 0 && s.Stamp <= lastStamp && (version == s.version() || version == s.versionWithoutTotal())

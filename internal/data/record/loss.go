@@ -30,10 +30,10 @@ func (s Sibling) losing(to rank, why cause) Sibling {
 }
 
 // lapsed is s as a conflict that is listed whatever its key comes to hold. A count from nothing
-// gets a negative branch for the life that it was in, or a history would add it to those of other lives.
+// gets a branch for the life that it was in, or a history would add it to those of other lives. Release 0.5.0 can restore such a version.
 func (s Sibling) lapsed(by rank, birth frontier.Dot) Sibling {
 	if !s.base.exists && len(s.tallies) > 0 {
-		s.base.branch = -1 - int64(Digest(0).withDot(birth)>>16)
+		s.base.branch = 1<<48 | int64(Digest(0).withDot(birth)>>16)
 	}
 	return s.losing(by, lapsed)
 }

@@ -127,7 +127,7 @@ func (c *Coder) readOptional(r *wire.Reader) {
 		s.saw = new(c.readDots(r))
 	}
 	if m&hasBranch != 0 {
-		if s.base.branch = r.Int(); s.base.branch == 0 {
+		if s.base.branch = r.Int(); s.base.branch <= 0 {
 			r.Fail()
 		}
 	}

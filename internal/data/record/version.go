@@ -24,7 +24,7 @@ import (
 //
 //	plain  = prefix, "-", increments, and for a counter "-", total
 //	placed = prefix, "-q", the places with "_" between them
-//	prefix = stamp, "-", origin, "-", seq, and for a branch "." or ",", branch
+//	prefix = stamp, "-", origin, "-", seq, and for a branch ".", branch
 
 // placedMark sorts above every count of increments, and above the marks of earlier releases.
 const placedMark = "-q"
@@ -189,10 +189,8 @@ func (s *Sibling) versionWithoutTotal() string {
 
 func (a *base) appendPrefix(b []byte) []byte {
 	b = a.rank().appendPrefix(b)
-	if a.branch > 0 {
-		b = appendHex(append(b, '.'), a.branch) // a full stop sorts after a hyphen, and a comma before
-	} else if a.branch < 0 {
-		b = appendHex(append(b, ','), uint64(a.branch))
+	if a.branch != 0 {
+		b = appendHex(append(b, '.'), a.branch) // a full stop sorts after a hyphen
 	}
 	return b
 }

@@ -187,7 +187,8 @@ func TestAHostsDeathExcusesNothingThatAShortBreakOrAFreezeHeldUp(t *testing.T) {
 				}
 				fault(b)
 				b.Run(20 * time.Millisecond)
-				s := b.saveInA("later")
+				s := new(*b.saveInA("later"))
+				s.Dot.Seq-- // a new parent may send the last batch ahead of the backlog, but not this record
 				b.Run(50 * time.Millisecond)
 				b.Kill(b.Machine("a-0"), true)
 				b.Do("{do: heal}")

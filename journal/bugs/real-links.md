@@ -16,6 +16,8 @@ A path is now also thin if it loses over a fifth with no queue, and that has hel
 
 At first a starved node's bursts passed for such loss. Their least delay showed no queue, so the test now uses their longest.
 
+A link that had slowed then sent too little to outweigh the packets from before the fade. One seed's writes waited 3.1 s, with the estimate just under a fifth. Loss since the wait began now counts by itself, after three bad rounds, and they wait 1.3 s.
+
 **Test.** `TestTheFeedGoesRoundALinkThatLosesInBursts`.
 
 ## A rejoin by satellite sent everything three times

@@ -64,7 +64,8 @@ func (l *link) onAck(now time.Duration, a ack) {
 	f := &l.flight
 	if a.waited+l.e.waited > busyEnd {
 		l.settle(now)
-		l.gauge.calm, l.gauge.busyAt = fates{}, now
+		l.gauge.forgetCalm()
+		l.gauge.busyAt = now
 	}
 	progress, newestAt := false, time.Duration(0)
 	for n := f.first; n <= a.largest; n++ {
@@ -111,7 +112,7 @@ func (l *link) measure(now time.Duration, p *sent, a ack) {
 		l.watch.lag.add(now, trip-l.rtt.least()*5/4)
 	}
 	if p.at >= l.rtt.frozeAt {
-		l.gauge.calm.add(l.control.sample(now, p, trip-(p.leftAt()-p.at)-a.waited-l.e.waited, a.arrived, &l.rtt))
+		l.gauge.addCalm(l.control.sample(now, p, trip-(p.leftAt()-p.at)-a.waited-l.e.waited, a.arrived, &l.rtt))
 		l.control.inNode += (min(p.leftAt()-p.at+l.e.waited, busyEnd) - l.control.inNode) / 4
 	}
 }

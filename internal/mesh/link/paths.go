@@ -287,7 +287,7 @@ func (l *link) move(now time.Duration, to *path) {
 // relearn starts the search for the path's capacity anew.
 func (l *link) relearn(now time.Duration) {
 	l.abandonFlight()
-	l.gauge.calm = fates{}
+	l.gauge.forgetCalm()
 	l.control = newCongestion(now, l.e.feed.rateFor(&l.rtt), &l.rtt)
 	l.settle(now)
 }

@@ -21,7 +21,7 @@ const (
 	busyEnd    = 100 * time.Millisecond
 	settleTime = 500 * time.Millisecond
 	// A path that loses over heavyLoss is thin as soon as that has held up a write or a batch for half a span.
-	heavyLoss = 0.2
+	heavyLoss, lossyRounds = 0.2, 3
 
 	// A trial sends trialMargin times the feed for trialLength. It passes if trialShare arrives, and no queue builds up.
 	trialLength, trialTick  = 500 * time.Millisecond, 10 * time.Millisecond
@@ -68,9 +68,25 @@ type gauge struct {
 
 	calm   fates // lately, while no queue or busy node could explain a loss
 	fadeAt time.Duration
+	// Those since a write or a batch was last on time, and how many rounds of them had heavy loss.
+	// A link that has slowed sends too little to outweigh its good past. One gap spoils fewer than lossyRounds.
+	sinceLate fates
+	badRounds int
 }
 
-func (g *gauge) lossy() bool { return g.calm.lost > 8*longestBurst && g.calm.loss() > heavyLoss }
+func (g *gauge) addCalm(round fates) {
+	g.calm.add(round)
+	if g.sinceLate.add(round); round.loss() > heavyLoss {
+		g.badRounds++
+	}
+}
+
+func (g *gauge) forgetCalm() { g.calm, g.sinceLate, g.badRounds = fates{}, fates{}, 0 }
+
+func (g *gauge) lossy() bool {
+	heavy := func(f fates) bool { return f.lost > 8*longestBurst && f.loss() > heavyLoss }
+	return heavy(g.calm) || g.badRounds >= lossyRounds && heavy(g.sinceLate)
+}
 
 // A trial is the sending end of one. It is named by its start.
 type trial struct {
@@ -138,8 +154,12 @@ func (l *link) stepGauge(now time.Duration) {
 	if now >= g.fadeAt {
 		g.calm, g.fadeAt = fates{g.calm.acked / 2, g.calm.lost / 2}, now+2*span
 	}
+	heldUp := l.watch.far && l.late(now, span/2)
+	if !heldUp {
+		g.sinceLate, g.badRounds = fates{}, 0
+	}
 	switch {
-	case l.watch.far && g.lossy() && !l.paths.current.thin && l.late(now, span/2):
+	case heldUp && g.lossy() && !l.paths.current.thin:
 		l.markThin(now, l.control.total*(1-g.calm.loss()), false)
 		return
 	case !l.watch.far || now < g.blindUntil || !l.late(now, span):

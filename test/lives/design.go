@@ -312,7 +312,13 @@ func (k *island) run(c command, id, now int, next func() dot) bool {
 			k.head.write(d, none, &sib{dot: d, kind: token, typ: hash, lives: me})
 		}
 	}
-	newest := slices.MaxFunc(where(l.births, func(b named) bool { return !k.ended(l, 1<<b.id) }), func(a, b named) int { return a.id - b.id })
+	births := where(l.births, func(b named) bool { return !k.ended(l, 1<<b.id) })
+	if typ == hash && v.value[c.row] != 0 { // a field stays in its life, and so with the rest of its record
+		births = where(births, func(b named) bool {
+			return slices.ContainsFunc(v.group[c.row], func(s *sib) bool { return s.lives == 1<<b.id })
+		})
+	}
+	newest := slices.MaxFunc(births, func(a, b named) int { return a.id - b.id })
 	s, row := &sib{dot: d, kind: cell, lives: 1 << newest.id, rank: rank, base: rank, baseDot: d}, &k.rows[c.row]
 	if c.do == add || c.do == expire {
 		s.base, s.baseDot, s.counted = 0, dot{}, true

@@ -168,6 +168,12 @@ func (w *world) record(k known, c command) *fact {
 	if a.shown == 0 || f.clears {
 		f.lives, alive, f.saw, f.deadline = 1<<id, 1<<id, 0, min(w.now+f.ttl, forever)
 	}
+	if f.typ == hash && a.value[f.row] != 0 {
+		alive = 0
+		for _, i := range each(w.facts(a.group[f.row], func(g *fact) bool { return g.do != rem })) {
+			alive |= 1 << w.log[i].life
+		}
+	}
 	ids, base := each(alive), 2*w.now
 	f.life, f.rank, f.baseOp, f.replaced = ids[len(ids)-1], base, id, f.replaced|a.rivals[f.row]
 	if f.do <= add {

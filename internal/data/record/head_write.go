@@ -154,6 +154,7 @@ type Edit struct {
 	// Each entry of a row repeats its expired cells. Those that find no more Room become conflicts instead, and add their bytes to Evicted.
 	Room, Evicted int
 	Follows       frontier.Dot // the record before its request, which such conflicts name as their cause
+	Stays         frontier.Dot // the LifeOfField of the row being written
 	// Chore says that it is no app's command, and so keeps no life in being.
 	Chore bool
 	// Left says that a member shows afterwards, and Sure that no other life has one.

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -14,6 +15,22 @@ func (h *Head) Hides(t Type, row State) bool {
 	return len(h.pins)+len(h.before.renewed) > 0 || len(h.Shown(t, row).siblings) < len(row.siblings)
 }
 
+// LifeOfField is the birth of a field's value, or zero. An edit stays in that life, so that it goes with the rest of its record.
+// Otherwise a DEL of one of two fused hashes could leave it in the other.
+func (h *Head) LifeOfField(t Type, row State) frontier.Dot {
+	if t != TypeHash || len(h.lives) == 1 && len(h.lives[0].births) == 1 {
+		return frontier.Dot{}
+	}
+	rivals := h.Shown(t, row)
+	var newest rank
+	for _, a := range rivals.without(rivals.Losing()).siblings {
+		if l, birth := h.placeOf(&a); l != nil && l.shows && a.exists() {
+			newest = newest.max(birth)
+		}
+	}
+	return newest.dot
+}
+
 // WrittenAt reports whether the record at dot has made s.
 func (s State) WrittenAt(dot frontier.Dot) bool { return slices.Contains(s.context, dot) }
 
@@ -23,6 +40,7 @@ func (h *Head) Rejoined(row, next State, e *Edit, open *Op, dot frontier.Dot) (_
 	for i := range next.siblings {
 		if a := &next.siblings[i]; a.Dot == dot && a.exists() {
 			a.in, e.Adds = h.joins(e, open), true
+			a.in.birth = cmp.Or(e.Stays, a.in.birth)
 		}
 	}
 	kept, hidden := h.tidied(e.Type, row, Write{Dot: e.Follows, Stamp: next.Stamp()})

@@ -116,3 +116,13 @@ func TestACountThatHadLostInItsRowKeepsItsVersionAfterItsHeadLoses(t *testing.T)
 		t.Errorf("the conflicts are %+v, and want %s once", got, version)
 	}
 }
+
+// Site c has begun the hash later by itself. Site a has deleted only the first, and b has both.
+func TestAnEditOfAFieldGoesWithTheHashThatTheFieldWasIn(t *testing.T) {
+	for edit, listed := range map[string]writeSet{"b add hash f": 1 + 8, "b put hash f": 8} {
+		a, shown := afterTale(t, "a put hash f; a put hash g; b meets a; c put hash h; b meets c; a DEL; "+edit+"; a meets b")
+		if shown != 4 || a.listed != listed {
+			t.Errorf("after %s it shows %d and lists %d", edit, shown, a.listed)
+		}
+	}
+}

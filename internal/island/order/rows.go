@@ -173,6 +173,7 @@ func (s *sequencer) runOnRivals(st *step, o *opened) record.Result {
 	if st.op.Kind.Adds() {
 		_, o.row.hadValue = o.head.Shown(o.kind, row).Value(nil)
 	}
+	o.edit.Stays = o.head.LifeOfField(o.kind, row)
 	st.op.Several = false // the head has the ties
 	s.turns.stamp = max(stamp, row.Stamp(), o.edit.Born, o.head.LeastStamp(o.kind, dot))
 	result := s.run(st)

@@ -34,20 +34,23 @@ It follows from the members. But caches, watches and scans have only the key's s
 
 | Change | Why |
 |---|---|
-| **No witnesses.** A `DEL` in a cut merge itself removes the rows that have come ahead of their records. | The model gave a witness to each row that a host fetched. But a parcel brings rows with no record of the host's, and apps read those too. |
+| **No witnesses.** A `DEL` in a cut merge itself removes the rows that have come ahead of their records. | The model gave a witness to each row that a host fetched. But rows also come in a cache's gifts, in the states that requests carry, and in a parcel that is being applied. One look at the time of the `DEL` finds them all. |
 | **After a cut, a life may count as shown while its adds are away.** The explorer asks the product which, and checks that they run and lack an add. | By the first model, such a key was missing. An app that had seen it exist during the merge would then have seen it go back. |
 | **The removal of a last member takes all that its host held,** and beats nothing. | The first build left it to the tombs. A keeper that had the head and not yet the tombs showed the old members beside those of a new set (`TestANewCollectionInAMergeHasNoTraceOfTheOneThatWasEmptied`). |
+| **A count from nothing follows all that its head has seen.** | A host can have the head of an emptied set without its tombs. A new score then lost to one of those (`TestACountInACutMergeOutlastsARemovalThatItsHeadKnew`). |
+| **An edit of a field stays in that field's life.** | See [the bug](../bugs/edit-of-a-fused-hash-left-half-a-record.md). |
 
 ## What the model leaves out
 
 - **A key that is made again all the time** would gain a life each time, until the next roll call. So a head with four lives keeps only the removals of further ones, and joins those into one. Over 600 rounds it grows by under 32 bytes after the first hundred. Another island that has added to such a life brings its own copy. Only a change of deadline that it had not seen is lost, and its member then lasts as its writer asked. Expired lives cannot be folded, since any may be renewed. A head that is full of them, at some hundreds, refuses writes until they are dropped. A hash that 24 clients let expire each millisecond did not get there on three nodes.
 - **An entry repeats its row's expired cells.** One request has 1 MiB for those. The rest go to the history, though nobody may have renewed them. Shelves had no such limit, but were a second copy with rules of their own.
+- **A cache can have shown rows that it cannot give to a host,** such as its app's stream entries. If their keepers are then out of reach, its `DEL` would spare them, and they would come back. So it marks that `DEL`, which makes conflicts of all the members that the host lacks (`TestADelTakesTheMembersThatOnlyItsCacheHasShown`).
 - **A stream's chore writes rows.** A life therefore says which of its records have no app's cell. A `DEL` that has taken the others takes the chore's too.
 - **A version** is the highest rank, and a count of the heads' writes that an app could notice. A drop does not move it, or it would abort a `WATCH` a second after each `DEL`.
 
 ## What failed
 
-The model's explorer, on the real sequencer and store, found all but the first two.
+The model's explorer, on the real sequencer and store, found all but the first two and the last.
 
 1. Streams first ranked by their birth, as hashes do. A `DEL` after a doubt then beat all the entries that another site added later.
 2. A version first had the sum of the key's context. Nodes forget parts of that at different times, so a new host could have lowered it. This was found by reading.
@@ -56,6 +59,7 @@ The model's explorer, on the real sequencer and store, found all but the first t
 5. A life whose only cell had lost to a tomb was dropped, and the conflict with it. The store now counts such cells.
 6. A renewal can come ahead of the row that its island has replaced. The old cell then lost for a moment, and stayed in the history.
 7. A removal counted the tombs of an emptied life as held, though a split kept them away.
+8. A removal unlisted a cell that had lost to a tomb from a cut merge. The explorer missed that until it checked that no command unlists a conflict. The host now archives those first.
 
 ## Cost
 
@@ -73,5 +77,7 @@ The first build took 33 µs for `HSET`, and 111 µs for that set, when a head ke
 A batch with one `HSET` had 95 bytes. It had 160 in the first build, and has 130 since a head names no origin, rank or writer twice. The table is from before that change.
 
 A `DEL` after a cut merge looks at up to 10,000 members. In a larger collection, the members from the missing records become conflicts, as before.
+
+A limiter costs more, since each write decodes all the lives that have yet to be dropped. On real processes, 300 hashes with windows of 100 ms took the mesh 1,562 µs of processor time a write, and 252 in release 0.5.0. That is one run on a crowded machine, before any tuning.
 
 The time goes to decoding and encoding the head, once on the host and once in each store. It has not been tuned.

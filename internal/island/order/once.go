@@ -139,7 +139,7 @@ func (s *sequencer) tellCounting(st *step) {
 	if st.op.Kind.MovesStock() {
 		before = s.living(st).Clone()
 	}
-	if s.tell(st); s.counting == nil {
+	if s.tell(st); s.counting == nil || s.turns.late { // a late step leaves no entry, and its request is taken back
 		return
 	}
 	op, result := st.op, s.results[len(s.results)-1]

@@ -185,3 +185,15 @@ func TestAHostThatCannotRememberAMoveGoesByTheKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIncrementUnderAnIDCanBeOutOfTurn(t *testing.T) {
+	s := newTestSequencer(1, store.New())
+	s.Roll = wholeMesh{}
+	s.runsAt(t, 10_100, setIn(turnAt(1, 10_100), "k", "5"))
+	late := record.Once(nil, []byte("id"), []record.Op{{Kind: record.Incr, Key: []byte("k"), Delta: 1}})
+	late[0].Turn = turnAt(1, 10_000)
+	ran := s.runsAt(t, 10_200, late...)
+	if value, _ := s.store.Get(nil, []byte("k")); ran || string(value) != "5" {
+		t.Fatalf("it ran: %v, and k is %s", ran, value)
+	}
+}

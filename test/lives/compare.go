@@ -49,6 +49,9 @@ type comparison struct {
 	// loggedAt is the earliest time up to which the ends of an island's values may have been logged, and late what has lost before its end was.
 	loggedAt []int
 	late     set
+	// due has the amounts that the next read must show or list. As in the model's own checks, no rule of the design decides those.
+	due    int64
+	listed []int64 // by each island's last read, if no step has followed
 }
 
 // Explore runs a random history on a product, with chores, cut merges and a heal. It gives "", or a short history that goes wrong.
@@ -68,7 +71,7 @@ func Explore(seed int, build func(islands int) Product) string {
 }
 
 func compare(p Product, many int, steps []step, eager, readsAlways bool) string {
-	c := comparison{newWorld(many, eager), p, map[int]int64{}, make([]string, many), map[string]Answer{}, readsAlways, make([]int, many), 0}
+	c := comparison{newWorld(many, eager), p, map[int]int64{}, make([]string, many), map[string]Answer{}, readsAlways, make([]int, many), 0, 0, make([]int64, many)}
 	for _, s := range steps {
 		if fault := c.take(s); fault != "" {
 			return fault
@@ -122,8 +125,12 @@ func (c *comparison) take(s step) string {
 	switch s.is {
 	case cmd:
 		c.command(s)
+		c.due = c.listed[s.at]
 	case merge:
 		c.product.Merge(s.at, s.from, c.now)
+		if c.readsAlways && c.isles[s.at].whole() {
+			c.due = c.sum(c.owed)
+		}
 		c.noteLate(s.at, s.from, showed)
 	case cut:
 		c.product.Cut(s.at, s.from, s.row, c.now)
@@ -142,6 +149,7 @@ func (c *comparison) take(s step) string {
 			continue
 		}
 		reads := c.readsAlways || s.is == cmd
+		c.listed[at] = 0
 		if reads {
 			if fault := c.read(at); fault != "" {
 				return fault
@@ -230,7 +238,12 @@ func (c *comparison) read(at int) string {
 	surely := c.oracle(forgetting).lost
 	c.late |= surely
 	unlisted := c.sum(oracle.lost&(surely|c.facts(oracle.lost, func(f *fact) bool { return f.row != 0 }))&^union(oracle.value[:]...)) &^ got.Conflicts
-	if !c.isles[at].whole() { // a node gives no version of half a collection
+	gone := c.due &^ got.Conflicts
+	for _, value := range got.Values {
+		gone &^= value
+	}
+	c.due, c.listed[at] = 0, got.Conflicts
+	if !c.isles[at].whole() && got.Values[0] == 0 { // a node gives no version of half a collection
 		got.Version = ""
 	}
 	earlier, known := c.named[got.Version]
@@ -241,12 +254,14 @@ func (c *comparison) read(at int) string {
 		return fmt.Sprintf("%c shows %v until %d, and the oracle %v until %d", name, got.Values, got.Deadline, want.Values, want.Deadline)
 	case unlisted != 0 && c.isles[at].whole():
 		return fmt.Sprintf("%c does not list %d", name, unlisted)
+	case gone != 0:
+		return fmt.Sprintf("%c neither shows nor lists %d, which a side had", name, gone)
 	case got.Conflicts&^c.sum(c.everLost|c.late) != 0:
 		return fmt.Sprintf("%c lists %d, which never lost", name, got.Conflicts&^c.sum(c.everLost|c.late))
 	case got.Version != "" && got.Version < last:
 		return fmt.Sprintf("%c's version has fallen from %s to %s", name, last, got.Version)
-	case known && got.Version != "" && !slices.Equal(earlier.Values[:], shows.Values[:]):
-		return fmt.Sprintf("%c gives version %s to %v, and it has named %v", name, got.Version, shows.Values, earlier.Values)
+	case known && got.Version != "" && earlier != shows:
+		return fmt.Sprintf("%c gives version %s to %v, and it has named %v", name, got.Version, shows, earlier)
 	}
 	return ""
 }

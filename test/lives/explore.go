@@ -36,6 +36,7 @@ type world struct {
 	now, off     int   // off is an island that was written off, or -1
 	seq, lastLog int16
 	everLost     set
+	owed         set  // what the last whole merge had to show or list
 	eager, wrote bool // eager runs the chores after every step
 }
 
@@ -143,6 +144,7 @@ func (w *world) do(s step) string {
 				owed &^= w.facts(owed, func(f *fact) bool { return f.row == 0 && f.stamp < w.now-short }) // a SET or DEL has wiped its renewal
 			}
 		}
+		w.owed = owed
 		if _, shown, listed := w.seen(s.at); owed&^shown&^listed != 0 && k.whole() && w.off < 0 {
 			return fmt.Sprint("a merge has lost ", each(owed&^shown&^listed))
 		}

@@ -104,3 +104,22 @@ func TestAnXAddThatWaitsForItsWritersEntriesIsNotRefused(t *testing.T) {
 		b.stillMerging("a-1", "b-1")
 	})
 }
+
+// The far keeper's entry is in a side run until that keeper has the backlog.
+func TestAMergeEndsOnlyOnceItsStreamsAreJoined(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.inMidMerge(func() {
+			for _, op := range b.bulk("near", 4<<20) {
+				b.save("a-0", op)
+			}
+			b.runs("a-1", "XADD log * n E1")
+		})
+		b.runs("b-1", "XADD log * n E2")
+		b.Run(time.Second)
+		b.await(time.Minute, "no keeper is merging", func(m *Machine) bool { return m.Node.Store() == nil || !m.Node.Status().Merging })
+		if got := b.followed("a-0"); len(got) != 2 {
+			b.t.Errorf("the reader got %v", got)
+		}
+	})
+}

@@ -20,7 +20,10 @@ type tidying struct {
 	open   int // requests
 	lookAt time.Duration
 	tendAt time.Duration // likewise, for streams
-	lives  struct {
+	// merging keepers keep their streams' side runs open. joins says that some may have yet to be joined, and so the merge goes on.
+	merging int
+	joins   bool
+	lives   struct {
 		open, gained    int // requests; keys that have gained a deadline, which the drops must keep up with
 		lookAt, retryAt time.Duration
 		merged          frontier.Frontier // the records of other epochs that it held at the last retry
@@ -31,8 +34,17 @@ type tidying struct {
 func (n *Node) stepTending(now time.Duration) (next time.Duration) {
 	x, own := &n.expiry.tidying, n.replica.Store()
 	if !own.HasLooseStreams() || !n.tidies() {
+		x.merging, x.joins = 0, false
 		return math.MaxInt64
 	}
+	merging := 0
+	for range n.barrier.Awaiting {
+		merging++
+	}
+	if merging < x.merging {
+		x.tendAt = now
+	}
+	x.merging, x.joins = merging, x.joins || merging > 0
 	if now >= x.tendAt {
 		ops, atEnd := x.NextStreams(own, tidyRows)
 		if x.tendAt = now + expireGap; atEnd {
@@ -44,6 +56,8 @@ func (n *Node) stepTending(now time.Duration) (next time.Duration) {
 			n.front.Write(now, &order.Request{Ops: ops, Deadline: x.tendAt, Done: func(o order.Outcome) {
 				if !atEnd || slices.ContainsFunc(o.Results, func(r record.Result) bool { return r.Status == record.Applied }) {
 					x.tendAt = soon
+				} else if merging == 0 && o.Fate == order.Saved {
+					x.joins = false
 				}
 			}})
 		}

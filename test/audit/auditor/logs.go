@@ -148,7 +148,8 @@ func (c *checker) follower(reads []*op, adds map[string]*op, ids map[string]stri
 			got[value], last = len(answered), r.IDs[j]
 			if w := adds[value]; w != nil && w.Epoch != "" {
 				c.expect("follow", ofWriter[w.Session] == nil || ofWriter[w.Session].Start < w.Start, w, "comes after", ofWriter[w.Session], "in", r)
-				c.expect("follow", compareIDs(w.Value, ofEpoch[w.Epoch]) > 0 || c.unmerged(w.Start, w.End), w, "comes after", ofEpoch[w.Epoch], "in", r)
+				inMerge := c.unmerged(w.Start, w.End) || c.stillMerging(c.phaseAt(w.Start), w)
+				c.expect("follow", compareIDs(w.Value, ofEpoch[w.Epoch]) > 0 || inMerge, w, "comes after", ofEpoch[w.Epoch], "in", r)
 				ofEpoch[w.Epoch], ofWriter[w.Session] = w.Value, w
 			}
 		}

@@ -34,6 +34,7 @@ The simulator's followers were first made to check each writer's order, and that
 - An entry that waits can wait in its keeper's run. One cache that had crossed a split then held up all its site's entries.
 - A run that waits is unready until its records come. A host that had fetched the rows joined it, and all later runs were unready after the cut. The records now decide only when it is joined.
 - A keeper need name its last entry only in a merge. The split that cuts one can leave that entry without its place.
+- What all the islands behind an epoch had, its host has. Not if one of them had no host. And a run whose forerunners are missing says nothing of an ID's age unless it is ready.
 - A host can tell from its own lack that a keeper has more. The two learn of a split at different moments.
 
 ## An ID that says too little

@@ -49,11 +49,11 @@ func (s *stream) hasHadNone(cursor ID, ended bool) bool {
 	return s.HasComeBack == nil || !slices.ContainsFunc(slices.Collect(s.firsts), func(id ID) bool { return s.HasComeBack(id.name()) })
 }
 
-// beginsAfter reports whether an ID is older than a run that follows no other here. It is then of a run that has been forgotten, or of an earlier stream.
+// beginsAfter reports whether an ID is older than a ready run that follows no other here. It is then of a run that has been forgotten, or of an earlier stream.
 func (s *stream) beginsAfter(id ID) bool {
 	g := s.graph()
 	return slices.ContainsFunc(g.all, func(r *run) bool {
-		return r.start.after(id) && !slices.ContainsFunc(r.after, func(l link) bool { return g.byTag[l.end.tag()] != nil && g.byTag[l.end.tag()].listed })
+		return r.ready && r.start.after(id) && !slices.ContainsFunc(r.after, func(l link) bool { return g.byTag[l.end.tag()] != nil && g.byTag[l.end.tag()].listed })
 	})
 }
 

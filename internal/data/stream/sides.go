@@ -105,7 +105,7 @@ func (s *stream) lacksLastEntry() bool {
 	if s.whole() || last == (ID{}) {
 		return false
 	} else if s.graph().byTag[last.tag()] == nil {
-		return s.SetBy(last.name()).Seq == 0 && !s.beginsAfter(last) // or it has gone with its run
+		return s.SetBy(last.name()).Seq == 0 && int64(last.ms) > s.EndedAt && !s.beginsAfter(last) // or it has gone with its run
 	}
 	return !s.holdsUpTo(last) || s.awaitsRows(last)
 }

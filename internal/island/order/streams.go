@@ -178,7 +178,7 @@ func (s *sequencer) sideOf(st *step, head *record.Head, draft *draftIndex, v *co
 	if v.Lacks != nil { // and else a fetch has brought the rows of any that are coming
 		unindexed = s.unindexed(st.op.Key, head, draft)
 	}
-	side.Has = head.Live.Minus(s.shared).Minus(s.own)
+	side.Has = head.Live.Minus(s.shared.Minus(unindexed)).Minus(s.own)
 	if st.holding != nil {
 		side.Keeper, side.Has = uint64(st.holding.keeper), side.Has.Intersect(st.holding.held)
 		lacked = s.lackedBy(st.holding, head.Live)

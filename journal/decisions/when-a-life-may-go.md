@@ -61,6 +61,15 @@ While anything expires, a roll call goes round every 0.25 s plus 5 ms for each n
 
 Lives as a whole doubled the cost of an `HSET` in `BenchmarkMembers`, from about 15 to 30 µs on a crowded machine, and from 19 allocations to 42. Most of that is in decoding and copying heads.
 
+**A busy limiter pays for the lives that wait.** Each write decodes and logs all of them, and a life waits about a quarter of a second for its round. One hash of 100 fields cost three real nodes this much processor time for each write, on a crowded machine:
+
+| Window | Release 0.5.0 | Lives, at first | Now |
+|---|---|---|---|
+| 100 ms | 150 µs | 370 to 590 µs | 360 to 550 µs |
+| 20 ms | 150 µs | 2,100 to 2,600 µs | 1,300 to 2,000 µs |
+
+At first each end or drop judged every row that had two cells. Now only rows with rivals or losers are. The explorer showed that a renewal must first put the hidden rows among those, or a value that lost only in passing stayed listed. The rest needs fewer waiting lives, by quicker rounds when they pile up, or a head that is not decoded and copied whole. Neither was tried.
+
 ## Left
 
 - Each carried file, write-off and new folder holds one or two more lives of each busy key, until the absent node is back or written off. For a file that cannot be helped, since it may reach that node.

@@ -170,7 +170,7 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 	m := s.change(owner, func(m *members) {
 		hadBuried = m.extras != nil && m.buried.Len() > 0
 		s.noteLateRow(m, e.Key, state)
-		s.followRow(m, row, e.Key, state, changed)
+		s.judge(m, row, e.Key, state, changed)
 	})
 	if changed && (m.misstated || hadBuried && m.head.MayBeIdle()) {
 		if slot, _ := s.states.find(s.states.hash(owner), owner); slot != nil {
@@ -179,21 +179,23 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 	}
 }
 
-func (s *Store) followRow(m *members, row int, key []byte, state record.State, changed bool) {
-	if state.Forked() || s.history.mayList(key) {
+// suspectRow notes whether a row may have conflicts. Each end or drop of a life takes time for all that may.
+func (s *Store) suspectRow(m *members, key []byte, contested bool) {
+	if contested || s.history.mayList(key) {
 		m.more().suspects.Add(key)
 		owner := record.Owner(key)
 		s.states.suspect(s.states.hash(owner), owner)
 	} else if m.extras != nil {
 		m.suspects.Remove(key)
 	}
-	s.collections.judge(m, row, key, state, changed)
 }
 
 // judge puts a row in the indexes where it belongs. changed is false if a Tidier would find nothing new in what it hid before.
-func (c *collections) judge(m *members, row int, key []byte, state record.State, changed bool) {
+func (s *Store) judge(m *members, row int, key []byte, state record.State, changed bool) {
+	c := &s.collections
 	if m.head.Lacks(state) && state.Shows() {
 		m.ahead = append(m.ahead, uint32(row))
+		s.suspectRow(m, key, state.Forked())
 		return
 	}
 	t, _, name := record.SplitRowKey(key)
@@ -211,7 +213,10 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State,
 			c.setLoose(m, stream.Loosens(string(name), v.Shows, state.Forked() || c.awaiting.byKey[m.key] > 0, m.tip))
 		}
 	}
-	if isBuried := !v.Shows && len(v.Lives) > 0; isBuried || m.extras != nil {
+	// A cell that has only expired is no rival of the one beside it.
+	isBuried, hasLost := !v.Shows && len(v.Lives) > 0, v.Hides && len(m.head.Lost(t, state)) > 0
+	s.suspectRow(m, key, state.Forked() && (!v.Hides || isBuried || hasLost || t == record.TypeStream || m.head.Shown(t, state).Forked()))
+	if isBuried || m.extras != nil {
 		m.more().buried.Follow(record.TypeSet, key, nil, isBuried, v.Lives...)
 	}
 	if v.Hides {
@@ -219,7 +224,7 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State,
 		before := hidden.Len()
 		if hidden.Add(name); changed || v.Done || hidden.Len() > before {
 			m.enqueue(t, name)
-			m.archived = m.archived && len(m.head.Lost(t, state)) == 0
+			m.archived = m.archived && !hasLost
 		}
 	} else if m.extras != nil {
 		m.hidden[t].Remove(name)
@@ -232,6 +237,11 @@ func (s *Store) followHead(m *members, head record.Head) {
 	old := m.head
 	m.head = head
 	change := head.Since(&old, m.shown.Lives())
+	if change == record.Rejudge && m.extras != nil { // a cell that comes back may be a rival
+		for name := range m.hidden[head.Type].From("") {
+			m.suspects.Add(record.AppendRowKey(nil, head.Type, []byte(m.key), name))
+		}
+	}
 	if change != record.Same && m.extras != nil {
 		s.catchUnlisted(m, &old)
 	}
@@ -249,7 +259,7 @@ func (s *Store) followHead(m *members, head record.Head) {
 		if change == record.Rejudge {
 			s.judgeAll(m, head.Type, &m.hidden[head.Type])
 		}
-		for key := range m.suspects.From("") { // a cell that has lost to a removal is in neither index
+		for key := range m.suspects.Clone().From("") { // a cell that has lost to a removal is in neither index
 			s.judgeAgain(m, []byte(key), false)
 		}
 		m.wake(&head)
@@ -286,7 +296,7 @@ func (s *Store) judgeAgain(m *members, key []byte, changed bool) {
 	s.collections.key = key
 	if slot, rest := s.states.find(s.states.hash(key), key); slot != nil {
 		state, _ := s.states.decode(&s.collections.coder, rest)
-		s.collections.judge(m, s.states.cell(*slot).row(), key, state, changed)
+		s.judge(m, s.states.cell(*slot).row(), key, state, changed)
 	}
 }
 

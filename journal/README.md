@@ -42,6 +42,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Surveying links instead of flooding their figures](decisions/status-survey.md)
 - [The status adds a write's time up from its parts](decisions/where-a-writes-time-goes.md)
 - [A node, not the page, follows a merge](decisions/story-of-a-merge.md)
+- [A node runs only with a secret that Atoll has drawn](decisions/only-drawn-secrets.md)
 
 ### Election and the write path
 
@@ -101,6 +102,13 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A new count keeps the expired one, dormant](decisions/dormant-counts.md)
 - [What a second reader found in collections and scripts](decisions/testing-the-types.md)
 - [What a new tester found in streams, carrying and lost collections](decisions/testing-streams-and-carrying.md)
+- [Old data converts as it is read, one sibling at a time](decisions/converting-old-data.md)
+- [Collections merge by lives](decisions/lives-of-collections.md)
+- [Strings and counters merge by lives](decisions/lives.md)
+- [One set of rules, and an upgrade by a split and a merge](decisions/one-set-of-rules.md)
+- [An answer shows only rows that its keeper holds, or that come with it](decisions/rows-behind-an-answer.md)
+- [Stream readers: each writer's order, and an error for an ID that says too little](decisions/stream-readers.md)
+- [When a life may go](decisions/when-a-life-may-go.md)
 
 ### Sessions and retries
 
@@ -116,6 +124,10 @@ An entry describes the code as it was when written, with the paths of that time.
 - [The app port doubts a command only after a fault that its node has seen](decisions/doubt-only-after-a-fault.md)
 - [Caveats that covered faults](decisions/stock-retries-and-caveats.md)
 - [Long pipelines and old clients](decisions/long-pipelines-and-old-clients.md)
+- [A closed client's write: keep the guards, and drop nothing in silence](decisions/closing-changes-nothing.md)
+- [Runs that look the same: clients, watches and files](decisions/runs-that-look-the-same-clients.md)
+- [Runs that look the same: clocks](decisions/runs-that-look-the-same-clocks.md)
+- [Runs that look the same to the mesh](decisions/runs-that-look-the-same-mesh.md)
 
 ### Storage
 
@@ -128,6 +140,8 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A keeper's start](decisions/start-time.md)
 - [A site that starts after a power cut](decisions/site-start.md)
 - [A backup is made and restored by a client](decisions/backups.md)
+- [A log's frames are written over filler](decisions/filler-ahead-of-a-log.md)
+- [What a rolled-back folder may vouch for](decisions/snapshots.md)
 
 ### Ports and clients
 
@@ -138,6 +152,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [One poller for the app port](decisions/one-poller.md)
 - [Users live on every node, outside the store](decisions/users.md)
 - [Many users travel behind the view, and those users wait](decisions/users-behind-the-view.md)
+- [Both trees carry messages while one gives way to the other](decisions/messages-while-the-tree-changes.md)
 
 ### Scale and speed
 
@@ -192,6 +207,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A second reading of the judges and the manual, for 0.5.0](decisions/second-reading-of-0.5.md)
 - [A chore leaves a key's siblings as they are](decisions/chores-leave-siblings.md)
 - [A publisher asks the host who listens](decisions/published-messages.md)
+- [CI fails on a fixed bug](decisions/ci-fails-on-a-fixed-bug.md)
 
 ## Bugs
 
@@ -217,6 +233,7 @@ By the name of the file.
 - [One bad byte on each keeper made the store unreadable for good](bugs/all-keepers-damaged.md)
 - [A lone node served reads for over 2 s, on answers that had waited out its freeze](bugs/answers-that-waited-out-a-freeze.md)
 - [Archiving a loser put both sides' members under one deadline](bugs/archiving-a-loser-joined-two-heads.md)
+- [Nodes on arm64 and amd64 gave different answers](bugs/arm-and-x86-gave-different-answers.md)
 - [A backup just after a heal lacked the other island's writes](bugs/backup-after-a-heal.md)
 - [A backup held half an MSET](bugs/backup-half-mset.md)
 - [A backup, or an `MGET`, had half an `MSET` after a split cut a merge](bugs/backup-in-a-cut-merge.md)
@@ -245,6 +262,7 @@ By the name of the file.
 - [No cache took over from keepers whose disks were full](bugs/cache-never-took-over.md)
 - [On a cache, a pipeline that reads its own hash runs out of time](bugs/cache-refuses-a-pipeline-that-reads-its-hash.md)
 - [A cache served a remembered value past its deadline](bugs/cache-served-past-a-deadline.md)
+- [A cache of the host's site went back on a write that had not left it](bugs/cache-showed-an-unsent-write.md)
 - [A restarted cache refused while its last keeper stayed off](bugs/cache-waited-for-its-last-keeper.md)
 - [In a merge, caches turned to the other side's keeper, and then refused every read](bugs/caches-crossed-a-merge.md)
 - [A cancelled or held-up write replaced its app's next](bugs/cancelled-write-ran-late.md)
@@ -260,6 +278,7 @@ By the name of the file.
 - [One bad sector stopped the sound nodes of an island](bugs/checkpoint-shows-lost-log.md)
 - [A chore put one side's members under the other's deadline](bugs/chore-expired-the-other-sides-members.md)
 - [A chore renewed an expired stream](bugs/chore-renewed-an-expired-stream.md)
+- [Tokens and packets let a chosen secret be guessed offline](bugs/chosen-secret-could-be-guessed.md)
 - [A write failed in a rolling upgrade, or at a heal](bugs/circled-write-was-refused.md)
 - [An app's own `SET` beat its later increment, once 64 others had moved](bugs/claim-was-left-out-after-64-moves.md)
 - [A restart with wrong wall clocks let an earlier write win](bugs/clock-across-restarts.md)
@@ -267,7 +286,8 @@ By the name of the file.
 - [A closed connection's delayed command erased its app's next write](bugs/closed-command-erased-the-next-write.md)
 - [A closed connection's command was half applied](bugs/closed-command-was-cut-in-half.md)
 - [A closed connection's `XREADGROUP` ended its node](bugs/closed-group-read-ended-the-node.md)
-- [A closed client's script is dropped for a key that it only reads (open)](bugs/closed-script-is-dropped-for-a-key-it-reads.md)
+- [A closed client's script is dropped for a key that it only reads](bugs/closed-script-is-dropped-for-a-key-it-reads.md)
+- [A closed client's write was left out, and nothing said so](bugs/closed-write-left-no-trace.md)
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
 - [A closed connection's write undid its app's later script, move or removal](bugs/closed-write-undid-a-later-script.md)
 - [A conflict kept both runs of an ID](bugs/conflict-kept-a-doubled-increment.md)
@@ -286,9 +306,14 @@ By the name of the file.
 - [One pop in a merge that was then cut stopped its queue](bugs/cut-merge-stopped-a-queue.md)
 - [A split that cuts a merge short can swap one writer's entries](bugs/cut-merge-swaps-a-writers-entries.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
+- [A site that lost a thin link could not read its own collections](bugs/cut-site-refused-its-collections.md)
+- [A damaged keeper went back beside a stale one](bugs/damaged-keeper-went-back.md)
 - [The dashboard's lists misled](bugs/dashboard-lists.md)
 - [The status said that all was well while a spare path was dead](bugs/dead-spare-path.md)
+- [A copy that had just exited unseated the host](bugs/dead-twin-unseated-the-host.md)
 - [A deadline from a wrong guess outlived its clock](bugs/deadline-outlived-its-clock.md)
+- [After a cut merge, a `DEL` erased members that its island had never had](bugs/del-after-a-cut-merge-erased-unseen-members.md)
+- [After a cut merge, a `DEL` erased a stream's entries from the other side](bugs/del-after-a-cut-merge-erases-unseen-entries.md)
 - [A delayed write outlasted its host, and replaced its session's next](bugs/delayed-write-outlasted-its-host.md)
 - [A lock that its app had freed came back at the merge](bugs/delete-after-doubt.md)
 - [Deleted streams came back, empty](bugs/deleted-streams-returned-by-a-chore.md)
@@ -305,7 +330,9 @@ By the name of the file.
 - [An earlier DESTROY or DELCONSUMER silently beat later writes](bugs/earlier-delete-beat-later-group-writes.md)
 - [An earlier SETID beat a later one](bugs/earlier-setid-beat-a-later-one.md)
 - [A first read that ran early did not catch up](bugs/early-read-skipped-catching-up.md)
+- [An edit of a fused hash outlasted its DEL, as half of a record](bugs/edit-of-a-fused-hash-left-half-a-record.md)
 - [An edited token stamped a key a year ahead](bugs/edited-token-stamped-a-key-years-ahead.md)
+- [An emptied collection existed until the heal](bugs/emptied-collection-existed-in-a-split.md)
 - [A hash that was emptied in a merge kept its deadline](bugs/emptied-hash-kept-its-deadline.md)
 - [A mesh of emptied nodes did not say why it refused reads](bugs/emptied-mesh-named-no-cause.md)
 - [An emptied set revived expired members](bugs/emptied-set-revived-expired-members.md)
@@ -319,8 +346,9 @@ By the name of the file.
 - [Expired hashes kept an empty store full](bugs/expired-hashes-kept-an-empty-store-full.md)
 - [An expired member became a conflict at its key's next `DEL` (partly open)](bugs/expired-member-became-a-rival.md)
 - [Expired members became conflicts with no split](bugs/expired-members-became-conflicts.md)
-- [A limiter's expired window is added to one that the other side began later (open)](bugs/expired-window-joins-a-later-one.md)
+- [A limiter's expired window is added to one that the other side began later](bugs/expired-window-joins-a-later-one.md)
 - [An export held half an MSET](bugs/export-half-mset.md)
+- [A cache with a failed disk went back after a crash](bugs/failed-disk-forgot-what-was-shown.md)
 - [A failed trim of the history kept the disks full](bugs/failed-history-trim-filled-the-disks.md)
 - [A start that failed changed the password](bugs/failed-start-changed-the-password.md)
 - [An op that wrote nothing ended an expired row](bugs/failed-write-ended-an-expired-row.md)
@@ -342,17 +370,19 @@ By the name of the file.
 - [A flapping or faded radio was never left for a sound path](bugs/flapping-beside-a-sound-path.md)
 - [The judges' excuses for flapping paths are too wide](bugs/flapping-excuses.md)
 - [A flapping radio stopped the healthy side](bugs/flapping-path.md)
+- [A node below its floor could not read what it had just set](bugs/floor-refused-keys-set-since.md)
 - [A deleted user could flush the mesh](bugs/flush-after-a-revocation.md)
 - [A flush never answered OK while a node was away](bugs/flush-never-answered-ok.md)
 - [A keeper with less memory than its folder needed crashed at each start](bugs/folder-larger-than-memory.md)
 - [After `atoll forget`, `MGET` showed half an `MSET`](bugs/forget-showed-half-an-mset.md)
 - [A forgotten site's earlier write undid a freed delete](bugs/forgotten-site-undid-a-delete.md)
 - [An export left formulas live after a line break](bugs/formula-after-line-break.md)
-- [A new mesh takes the slower of its first two clocks (open)](bugs/founding-takes-the-slower-clock.md)
+- [A new mesh takes the slower of its first two clocks](bugs/founding-takes-the-slower-clock.md)
 - [A freed delete beat a late site's adds](bugs/freed-delete-beat-a-late-sites-adds.md)
 - [Reads miss a write whose holders are frozen (open)](bugs/frozen-holders.md)
 - [A full disk forgot a new password](bugs/full-disk-forgot-the-password.md)
 - [Full disks left sound nodes with no host](bugs/full-disk-no-host.md)
+- [With its disks full and a node away, an island refused every read](bugs/full-disks-and-an-absent-node-refused-reads.md)
 - [A gateway with a full disk stopped a merge](bugs/full-gateway-stopped-a-merge.md)
 - [Full islands ran a keeper out of memory](bugs/full-islands-ran-out-of-memory.md)
 - [The status called a full link lossy](bugs/full-link-was-called-lossy.md)
@@ -384,6 +414,7 @@ By the name of the file.
 - [A site that was linked but never joined held up expiry and corrections](bugs/half-met-site-held-up-expiry.md)
 - [After a doubt, half a hash outlived the other side's later `DEL`](bugs/hash-outlived-del-after-a-doubt.md)
 - [A hash that was renewed in two splits lost its fields](bugs/hash-renewed-in-two-splits-lost-its-fields.md)
+- [A write erased a member whose head had come ahead of its history](bugs/head-ahead-of-its-history-lost-a-member.md)
 - [A connection's first request was held up, and replaced its app's next write](bugs/held-first-request.md)
 - [Watches and subscribers went stale in silence while their node doubted its users](bugs/held-listeners-were-not-told.md)
 - [A held scan listed hidden keys](bugs/held-scan-listed-hidden-keys.md)
@@ -401,12 +432,13 @@ By the name of the file.
 - [`PATCH` could not change a collection's deadline](bugs/http-patch-refused-collections.md)
 - [HTTP gave an unknown user `default`'s rights](bugs/http-unknown-user.md)
 - [A node on a busy machine froze itself for up to 14 s](bugs/huge-pages-froze-a-node.md)
-- [An ID that ran after an expired count stays doubled (open)](bugs/id-after-an-expired-count-stays-doubled.md)
+- [An ID that ran after an expired count stays doubled](bugs/id-after-an-expired-count-stays-doubled.md)
 - [After a thin link failed, an ID ran twice on one connection](bugs/id-ran-twice-after-a-thin-link-failed.md)
 - [An ID with an expired run counted zero](bugs/id-with-an-expired-run-counted-zero.md)
 - [IDs alone made a store of one key full](bugs/ids-filled-the-store.md)
 - [An import saved wrong keys and values from ordinary files](bugs/import-misreads.md)
 - [An import saved a cut last cell, and plain text added to UTF-16](bugs/import-saved-a-cut-cell.md)
+- [Import saved a row of column tags as a key](bugs/import-saved-column-tags.md)
 - [An import of many hashes used up the island's IDs](bugs/import-used-up-the-ids.md)
 - [An uncertain SET beat its app's later increment](bugs/increment-after-doubt.md)
 - [An increment early in a merge missed the other side's writes](bugs/increment-in-a-merge.md)
@@ -431,7 +463,10 @@ By the name of the file.
 - [A torn or zeroed last sector cost a log its saved frames](bugs/last-sector-of-a-log.md)
 - [Sweeps in the last round of fixes](bugs/last-sweeps.md)
 - [Which late effects of an uncertain write are wrong](bugs/late-effects.md)
+- [A late increment under an ID crashed the host](bugs/late-increment-under-an-id-crashed-the-host.md)
+- [A late merge refused each key until all had come](bugs/late-merge-refused-the-keys-to-come.md)
 - [A late path between two leaves gave a second host](bugs/late-path-between-leaves.md)
+- [A write that both leaders crashed with beat later increments](bugs/late-tail-beat-later-counts.md)
 - [A standby's late tail granted a lock twice and undid saved decrements](bugs/late-tail-undid-saved-writes.md)
 - [Leaders that kept stalling stopped a far site's writes for as long as that lasted](bugs/leaders-that-keep-stalling.md)
 - [Leaders that woke together saved beside the new host](bugs/leaders-that-wake-together.md)
@@ -465,6 +500,7 @@ By the name of the file.
 - [A merge's excuse for old answers had no end](bugs/merge-excuse-had-no-end.md)
 - [One host granted a lock that the other side had granted](bugs/merge-granted-a-lock-twice.md)
 - [A merge hid writes from a subscriber](bugs/merge-overtook-a-subscriber.md)
+- [A merge's percentage was false](bugs/merge-percentage-was-false.md)
 - [Rows that a merge brought in a gap of the events gave none](bugs/merged-entries-gave-no-event.md)
 - [Members that a merge brought gave no event](bugs/merged-members-gave-no-event.md)
 - [A keeper's MGET read across a gap](bugs/mget-read-across-a-gap.md)
@@ -478,13 +514,16 @@ By the name of the file.
 - [A gateway's new address warned of a dead path for good](bugs/new-address-warned-of-a-dead-path.md)
 - [A grant from a new disk beat a revocation](bugs/new-disk-beat-a-revocation.md)
 - [A group that was made anew or rewound skipped entries](bugs/new-group-skipped-entries-after-a-merge.md)
+- [Just after a split, pops and scripts ran on older members than their app had saved](bugs/new-host-ran-scripts-on-old-members.md)
 - [A new hub cut caches off from their keeper](bugs/new-hub-cut-off-a-keeper.md)
 - [New addresses stopped a site's writes for 6 s](bugs/new-subnet-stopped-writes.md)
 - [With every node wiped, no tool pointed to `recover`](bugs/no-word-of-recover.md)
+- [Nodes gave different versions of a pinned key](bugs/nodes-differed-on-a-pinned-version.md)
 - [A host's crash cost a second more when the tree turned round](bugs/offer-lost-as-the-tree-turned.md)
 - [Old and new nodes listed different conflicts (partly open)](bugs/old-and-new-nodes-listed-different-conflicts.md)
 - [Small writes to keys with large values or losers were refused for ever](bugs/old-data-refused-writes.md)
 - [A keeper with an old disk ignored its witness if it had started alone](bugs/old-disk-that-starts-alone.md)
+- [A Go client of 0.4.0 was refused after a doubt by a fast clock](bugs/old-go-client-dropped-its-seal.md)
 - [A horizon of an earlier release removed new losers](bugs/old-horizon-after-an-upgrade.md)
 - [In a half-upgraded mesh, the Go client called a saved transaction rejected](bugs/old-node-rejected-a-saved-transaction.md)
 - [In an upgrade, many users kept the old nodes from revoking a right](bugs/old-nodes-refused-revocations.md)
@@ -512,6 +551,7 @@ By the name of the file.
 - [Outgrown hubs took the standby, and stopped new keys](bugs/outgrown-hubs.md)
 - [An outgrown keeper with only caches for neighbours served nothing](bugs/outgrown-keeper-among-caches.md)
 - [Keepers that the store had outgrown dropped a loser with their copies](bugs/outgrown-keepers-dropped-a-loser.md)
+- [`status --wait` never ended on a standby that was too small](bugs/outgrown-standby-never-settled.md)
 - [A tail that both leaders had slept on undid a saved increment](bugs/overslept-tail-undid-a-write.md)
 - [`restore --overwrite` ended members that apps saved while it ran](bugs/overwrite-ended-members-saved-meanwhile.md)
 - [An overwrite let newer members expire with no trace](bugs/overwrite-expired-newer-members.md)
@@ -530,6 +570,7 @@ By the name of the file.
 - [A site that paused with its host served a deleted user](bugs/paused-site-served-a-deleted-user.md)
 - [A paused virtual machine serves on its old proof](bugs/paused-virtual-machine.md)
 - [A cache's PEEK gave too low an age](bugs/peek-age-too-low.md)
+- [A site that had fallen behind called its old values fresh](bugs/peek-hid-a-sites-lag.md)
 - [A pending entry was shown as deleted in a merge](bugs/pending-entry-was-shown-as-deleted.md)
 - [A node pinned as a cache took a keeper's place](bugs/pinned-cache-took-a-place.md)
 - [A pipeline of writes to small hashes was refused in a merge](bugs/pipeline-of-hsets-was-refused-in-a-merge.md)
@@ -566,18 +607,20 @@ By the name of the file.
 - [A refused `WATCH` spoiled a pooled connection's next transaction](bugs/refused-watch-spoiled-a-pooled-connection.md)
 - [A remembered password beat the environment's](bugs/remembered-password-beat-the-environment.md)
 - [A removal took the deadline off a set that was made anew](bugs/removal-took-a-new-sets-deadline.md)
+- [A removed entry held up the runs that followed it](bugs/removed-entry-held-up-later-runs.md)
 - [A removed member came back in a merge](bugs/removed-member-returned-in-a-merge.md)
 - [A `RENAME` lost a saved member of a set](bugs/rename-after-doubt.md)
 - [A RENAME in a merge listed a false conflict](bugs/rename-in-a-merge-listed-a-false-conflict.md)
 - [A field that an app renamed over its own became a conflict](bugs/renamed-field-was-its-own-rival.md)
 - [A renewal after an uncertain script undid another app's `DEL`](bugs/renewal-after-a-script-undid-a-delete.md)
-- [A renewal adds a field's old conflict to its count (open)](bugs/renewal-wakes-a-fields-old-conflict.md)
+- [A renewal adds a field's old conflict to its count](bugs/renewal-wakes-a-fields-old-conflict.md)
 - [A renewed counter lacked the increments that had expired on the other side](bugs/renewed-counter-lacked-expired-increments.md)
 - [A renewed counter lost to the count that followed its expiry](bugs/renewed-counter-lost-to-a-new-count.md)
 - [A renewed field's count lost to the one that followed its expiry](bugs/renewed-fields-count-was-replaced.md)
 - [A renewed hash came back without a field](bugs/renewed-hash-came-back-without-a-field.md)
-- [A renewed member's count has needless conflicts (open)](bugs/renewed-members-count-has-needless-conflicts.md)
+- [A renewed member's count has needless conflicts](bugs/renewed-members-count-has-needless-conflicts.md)
 - [A renewed stream's reader got its entries again (partly open)](bugs/renewed-stream-repeated-its-entries.md)
+- [A repeat under an ID gave an error for its `PUBLISH`](bugs/repeat-gave-an-error-for-its-publish.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
 - [A repeated take blocked the take behind it](bugs/repeated-take-blocked-its-pipeline.md)
 - [A sound UTF-16 file was called cut short](bugs/replacement-character-in-an-import.md)
@@ -623,6 +666,7 @@ By the name of the file.
 - [A retried renewal undid another app's DEL](bugs/retried-renewal-undid-a-logout.md)
 - [A node that restarted showed less than it had](bugs/returns-with-less.md)
 - [A revoked administrator kept its connection](bugs/revoked-admin-stayed-connected.md)
+- [A reworded refusal was no longer final](bugs/reworded-refusal-was-no-longer-final.md)
 - [Nodes too small for the store stopped new keys, or their own reads](bugs/room-small-nodes.md)
 - [A rough trim was refused for good](bugs/rough-trim-was-refused-for-good.md)
 - [A rule with no effect got `OK`](bugs/rule-with-no-effect.md)
@@ -633,6 +677,7 @@ By the name of the file.
 - [What a script had shown in a merge went back after a split (partly open)](bugs/script-goes-back-after-a-cut-merge.md)
 - [Scripts gave other numbers than Redis, or stopped halfway where it goes on](bugs/scripts-differed-from-lua.md)
 - [A script's own error passed for a refusal](bugs/scripts-error-passed-for-a-refusal.md)
+- [A script's big numbers and verbatim strings came as plain strings](bugs/scripts-lost-two-resp3-types.md)
 - [Scripts shared one TIME](bugs/scripts-shared-one-time.md)
 - [A side elected a host before its split was real](bugs/second-host-before-a-real-split.md)
 - [A second loser erased a field's conflict](bugs/second-loser-erased-a-fields-conflict.md)
@@ -652,6 +697,7 @@ By the name of the file.
 - [A Go client with short deadlines never left a silent node](bugs/short-deadlines-never-left-a-silent-node.md)
 - [A new Go client with short deadlines was never served a read](bugs/short-deadlines-never-passed-the-first-read.md)
 - [A settings file that was cut short stopped the next start](bugs/short-settings.md)
+- [With a short timeout, a new connection missed its app's write](bugs/short-timeout-missed-own-write.md)
 - [`serve --show-settings` passed files that could not start](bugs/show-settings-passed-bad-files.md)
 - [A silence ended though nobody had heard the silent nodes](bugs/silence-ended-with-no-word.md)
 - [One stalling gateway stopped every read for 2.5 s](bugs/silence-went-round.md)
@@ -663,18 +709,20 @@ By the name of the file.
 - [A merge over an idle satellite link missed its 30 s](bugs/slow-merge-on-a-long-path.md)
 - [A slow merge stopped every key at a healthy site](bugs/slow-merge-stopped-every-key.md)
 - [A dead name server, and a mesh that was founded anew](bugs/slow-names-and-a-new-founding.md)
+- [A slow reader's watched values grew old, and it was never told](bugs/slow-reader-was-never-told.md)
 - [Five smaller findings of the last audit](bugs/small-findings-of-the-last-audit.md)
 - [A small relay filled the store, and the status was wrong about outgrown nodes](bugs/small-relay-filled-the-store.md)
 - [Small increments of a score did not add up](bugs/small-score-increments-did-not-add-up.md)
 - [A transaction within the stated limits was called too large](bugs/small-transaction-was-too-large.md)
 - [A backup on a restarted cache lacked the other side's writes](bugs/snapshot-before-a-merge.md)
+- [A node on a disk snapshot vouched for what its folder had since done](bugs/snapshot-vouched-for-lost-state.md)
 - [A closing client's `DEL` beat another island's adds, or was refused](bugs/spared-del-beat-unseen-adds.md)
 - [A plain split made writes wait over 5 s at 400 nodes](bugs/split-wait-outlasted-held-writes.md)
 - [A split just after a handover was waited out twice](bugs/split-waited-out-twice.md)
 - [Two stale reads in storms with carried files](bugs/stale-reads-in-carrying-storms.md)
 - [A node took its own stall for a failing path](bugs/stall-made-a-parting.md)
 - [A standby of both sides discarded a saved write](bugs/standby-of-both-sides-discarded-a-saved-write.md)
-- [A starved audit saw old reads and lost messages (open)](bugs/starved-audit-saw-old-reads-and-lost-messages.md)
+- [A starved audit saw old reads and lost messages](bugs/starved-audit-saw-old-reads-and-lost-messages.md)
 - [Starved caches hung the disk that all nodes share](bugs/starved-caches-hung-the-disk.md)
 - [A starved host kept a lost standby for 5 s](bugs/starved-host-kept-a-lost-standby.md)
 - [A starved host kept its office](bugs/starved-host.md)
@@ -683,6 +731,7 @@ By the name of the file.
 - [The status gave no cause for a link that could not be made](bugs/status-gave-no-cause.md)
 - [With a short timeout, the status called a sound node stuck](bugs/status-outlasted-short-timeout.md)
 - [A steady counter was refused for as long as it had been running](bugs/steady-counter-refused.md)
+- [A stock's correction was taken from another site's share](bugs/stock-correction-took-another-share.md)
 - [A stock stopped taking back resent takes](bugs/stock-stopped-correcting-resends.md)
 - [A polite stop cut a pipeline, and its resend counted twice](bugs/stop-cut-a-pipeline.md)
 - [A polite stop left HTTP writes uncertain, with no ID](bugs/stop-left-http-in-doubt.md)
@@ -694,6 +743,7 @@ By the name of the file.
 - [In a merge, commands on a stream missed the app's own entries and group](bugs/stream-commands-missed-own-entries.md)
 - [Two tests of long input failed under the race detector](bugs/stream-tests-under-the-race-detector.md)
 - [A stream was joined under a head that had expired](bugs/stream-was-joined-under-an-expired-head.md)
+- [A stream's deadline did not move with the others](bugs/streams-deadline-ignored-the-clock.md)
 - [A string's `DEL` beat later adds to a set](bugs/strings-del-beat-later-adds.md)
 - [A pipeline of subscriptions was answered late](bugs/subscribe-pipeline-late.md)
 - [A subscriber that changed nodes heard messages twice](bugs/subscriber-hears-a-message-twice.md)
@@ -719,11 +769,13 @@ By the name of the file.
 - [Tokens outgrow their limit after thousands of standby crashes](bugs/tokens-outgrow-their-limit.md)
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
 - [Five misleading tools that a new operator still found](bugs/tools-that-still-misled.md)
+- [After a cut merge, a transfer's totals can show half of another (open)](bugs/totals-show-half-a-transfer.md)
 - [One transaction deposed host after host](bugs/transaction-deposed-the-host.md)
 - [A transaction's reply had no bound](bugs/transaction-reply-had-no-bound.md)
 - [A queue that the far site had trimmed delivered nothing in a merge](bugs/trimmed-queue-delivered-nothing-in-a-merge.md)
 - [A tunnel listed after 26 container bridges was never used](bugs/tunnel-behind-container-bridges.md)
 - [Two bad spots in a checkpoint could not be mended, 1 time in 16](bugs/two-bad-runs-beat-the-parity.md)
+- [Two requests kept a host busy by replacing each other's fetch](bugs/two-fetches-replaced-each-other.md)
 - [Two more cases of nodes that refused](bugs/two-more-cache-cases.md)
 - [Two partings at once closed a sound link](bugs/two-partings-closed-a-sound-link.md)
 - [Two silent nodes under different parents had a host unnoticed](bugs/two-silent-nodes-under-different-parents.md)
@@ -745,11 +797,12 @@ By the name of the file.
 - [Unread replies of collections took a host to 3.4 GB](bugs/unread-collections-exhausted-memory.md)
 - [A busy ioredis app counted twice after its node was killed](bugs/unread-reply-at-a-kill.md)
 - [Storms that "did not converge" with equal data](bugs/unsettled-spare-keeper.md)
+- [A vacated head lost to a third site's, and took its members with it](bugs/vacated-head-lost-its-members.md)
 - [A node waited for good for records that had been discarded](bugs/void-records-barred-reads.md)
 - [A voided restore let a stock overspend in the next split](bugs/voided-restore-let-a-stock-overspend.md)
 - [Fetches that waited for room slowed each other](bugs/waiting-fetches-slowed-each-other.md)
 - [Four waits behind red tests](bugs/waits-behind-red-tests.md)
-- [A watch is nearly 4 s behind before it ends (open)](bugs/watch-is-silent-behind-a-queue.md)
+- [A watch is nearly 4 s behind before it ends](bugs/watch-is-silent-behind-a-queue.md)
 - [`WATCH` missed a key that was made, deleted and freed](bugs/watch-missed-a-freed-key.md)
 - [A guarded DEL removed merged members that nobody had seen](bugs/watch-missed-merged-members.md)
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
@@ -762,13 +815,15 @@ By the name of the file.
 - [After a thin link failed, a write built on an older row than its app had seen](bugs/write-built-on-an-older-row.md)
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
 - [A transaction that wrote its keys showed half of a transfer](bugs/writing-transaction-showed-half-a-transfer.md)
-- [A written-off site's edit joins a later hash of that name (open)](bugs/written-off-edit-joins-a-remade-hash.md)
+- [A written-off site's edit joins a later hash of that name](bugs/written-off-edit-joins-a-remade-hash.md)
 - [A written-off site erased the other sites' new increments](bugs/written-off-site-erased-new-increments.md)
 - [A written-off site lowered the versions of missing keys](bugs/written-off-site-lowered-versions.md)
 - [A written-off site's fields vanished in a carried merge](bugs/written-off-sites-fields-vanished-by-file.md)
 - [A written-off site's merge never ended](bugs/written-off-sites-merge-never-ended.md)
-- [A written-off site's new keys go to the history (open)](bugs/written-off-sites-new-keys-go-to-the-history.md)
+- [A written-off site's new keys go to the history](bugs/written-off-sites-new-keys-go-to-the-history.md)
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
 - [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)
 - [XADD with an exact trim left entries in a merge](bugs/xadd-did-not-trim-in-a-merge.md)
 - [XADD missed its own entries after a thin link had failed](bugs/xadd-missed-own-entries-after-a-thin-link.md)
+- [In a merge, XREAD gave nil for its connection's own entry](bugs/xread-missed-its-own-entry-in-a-merge.md)
+- [A confirmed write that damage had zeroed passed for one that was never saved](bugs/zeroed-frame-passed-for-a-tear.md)

@@ -61,6 +61,12 @@ The model's explorer, on the real sequencer and store, found all but the first t
 7. A removal counted the tombs of an emptied life as held, though a split kept them away.
 8. A removal unlisted a cell that had lost to a tomb from a cut merge. The explorer missed that until it checked that no command unlists a conflict. The host now archives those first.
 
+## What is left
+
+- **A removed field can come back.** One side removes a field, counts on it again, and lets that count expire. The count has replaced the tomb, so another side's increment of the old value then shows. The model does the same, and release 0.5.0 did not (the open case `expiry/removed-field-returns-after-an-expired-count`). A tomb could stay beside the write that follows it, or a cell that has ended could stand for the tomb under it. Neither has been modelled.
+- **The explorer still differs** in 2 of 12,000 new histories, seeds 103417 and 105221. Each lists a value that never lost, after a cut merge. Neither has been traced. A history takes tens of milliseconds, so a million have not been run.
+- **A thin link has less room.** `TestASiteThatRejoinsOverAThinLinkRunsEveryCommandOnItsOwnCollections` found its link full on 1 of 8 seeds, and on none in release 0.5.0. The larger heads may be the cause.
+
 ## Cost
 
 A host's whole work on one command, with its store's. These are three alternating runs of `BenchmarkMembers`, cut to 100,000 members, and of `BenchmarkSmallCollections`. The machine was crowded, so only the ratios count.

@@ -136,9 +136,11 @@ A model that wrote none of these tried to tell each pair apart, on paper, from t
 | 4 | Stands | The bytes, the address and the timing can all be equal. |
 | 5 | Stands for a client that marks nothing. **Does not stand for the Go client** | See below. |
 | 6 | Stands, as a trade | Node 1 could hold its `OK` until every node has heard of the write. That moves the wait to each write. |
-| 7 | Stands | A far kernel's window need not shrink for 100 unread values, and the protocol has no ack by the app. Whether a watch ends once the window has closed was not checked. |
+| 7 | Stands, but **not for a large burst to an app on the node's machine** | A far kernel's window need not shrink for 100 unread values, and the protocol has no ack by the app. Whether a watch ends once the window has closed was not checked. |
 | 8 | Stands, as a trade | CSV has no length and no end mark. |
 
 **A first write that is already in the node.** The node has its bytes before it has the second's, and can see that. It should start the second only once each earlier connection of that address has been parsed, and has started its writes of that key. That answer suits both runs, so this is no limit. The record breaks no guarantee, since the first write had no answer yet. It stays a known issue until the wait is built, or measured and rejected.
 
 **A put that the Go client resends.** Both runs of pair 5 are second attempts. The client knows that, and its token brings East the doubt, so East can tell them from a first attempt. One answer then keeps the guarantees in both: `UNCERTAIN`, until East has heard from every node that may have run the ID. In run 2 that delays 10 units until the heal or a write-off, as a share that is out of reach does. A first attempt, which is nearly every put, would not wait. Giving the units breaks two promises in run 1: that a stock holds, and that no retry of that client takes effect twice. This stays a known issue.
+
+**A large burst to an app on the node's machine.** The node sees that socket drain. It could send a little, and hold the rest until that has been read. A quick app then gets it all, and a slow one gets `STALE`. Only that first part would still age unseen. This stays a known issue (`watches/burst-ages-in-a-slow-readers-socket`).

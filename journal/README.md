@@ -411,6 +411,7 @@ By the name of the file.
 - [A group that read many streams never got an entry](bugs/group-of-many-streams-never-delivered.md)
 - [A test of half-closing HTTPS clients failed now and then](bugs/half-close-test-flaked.md)
 - [A split while keys were freed lost a count](bugs/half-freed-counter-lost-a-count.md)
+- [Half-full packets waste a full link (open)](bugs/half-full-packets-waste-a-full-link.md)
 - [A site that was linked but never joined held up expiry and corrections](bugs/half-met-site-held-up-expiry.md)
 - [After a doubt, half a hash outlived the other side's later `DEL`](bugs/hash-outlived-del-after-a-doubt.md)
 - [A hash that was renewed in two splits lost its fields](bugs/hash-renewed-in-two-splits-lost-its-fields.md)

@@ -246,7 +246,8 @@ func TestAMeshThatCanSaveNothingStillAnswersReads(t *testing.T) {
 	}
 }
 
-func TestAnIslandThatCanSaveNothingAnswersReadsWhileOthersAreAway(t *testing.T) {
+// withFullDisksAndOthersAway leaves site b unable to save, after each of three faults.
+func withFullDisksAndOthersAway(t *testing.T, check func(b bench)) {
 	t.Parallel()
 	for _, fault := range []string{"{do: kill, node: b-4}", "{do: kill, node: a-0}", "{do: split, sides: [[a], [b]]}"} {
 		t.Run(fault, func(t *testing.T) {
@@ -266,15 +267,33 @@ func TestAnIslandThatCanSaveNothingAnswersReadsWhileOthersAreAway(t *testing.T) 
 				b.Run(6 * time.Second)
 				b.Kill(b.Machine("b-2"), false) // while a standby has a write that no host could save
 				b.Run(5 * time.Second)
-				for _, id := range []string{"b-0", "b-1", "b-3"} {
-					if b.wantRead(id, "cots", "3"); b.together(id, "cots", "n") == nil {
-						b.t.Error(id, "refuses two keys together")
-					}
-				}
+				check(b)
 				b.Run(12 * time.Second)
 			})
 		})
 	}
+}
+
+func (b bench) wantCots(nodes ...string) {
+	for _, id := range nodes {
+		if b.wantRead(id, "cots", "3"); b.together(id, "cots", "n") == nil {
+			b.t.Error(id, "refuses two keys together")
+		}
+	}
+}
+
+func TestAnIslandThatCanSaveNothingAnswersReadsWhileOthersAreAway(t *testing.T) {
+	withFullDisksAndOthersAway(t, func(b bench) { b.wantCots("b-0", "b-1") })
+}
+
+// It cannot save whose copy it shows, so after a crash it could go back. See journal/bugs/failed-disk-forgot-what-was-shown.md.
+func TestOpenACacheWithAFullDiskRefusesReadsWhileOthersAreAway(t *testing.T) {
+	withFullDisksAndOthersAway(t, func(b bench) {
+		refuses := !b.readable("b-3", "cots")
+		if b.expectFailure(refuses, "b-3 answers no read"); !refuses {
+			b.wantCots("b-3")
+		}
+	})
 }
 
 func TestAStandstillServesNothingStaleWhenOneSideRecovers(t *testing.T) {

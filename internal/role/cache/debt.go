@@ -40,7 +40,8 @@ func (d Debt) before() (at int64) {
 }
 
 // bars reports whether an answer to one of this node's apps may be older than the debt allows.
+// A collection always may, since it would keep the debt's members.
 func (d Debt) bars(j *job, res *result) bool {
 	return len(d) > 0 && j.ops == nil && j.hops == 0 &&
-		(j.query != nil || res.bare || res.readings.any(func(_ int, s record.State) bool { return s.SetAt() < d.before() }))
+		(j.query != nil || res.bare || res.readings.any(func(_ int, s record.State) bool { return s.SetAt() < d.before() || s.HasHead() }))
 }

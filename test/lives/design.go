@@ -356,7 +356,8 @@ func (k *island) run(c command, id, now int, next func() dot) bool {
 		k.top[typ] = max(k.top[typ], s.rank)
 	}
 	k.archive(v.lost[c.row])
-	row.write(d, func(s *sib) bool { return slices.Contains(v.rivals[c.row], s) }, s) // what has expired stays
+	countsOn := func(old *sib) bool { return c.do == add && old.kind == tomb && old.baseDot == s.baseDot }  // which must outlast the count
+	row.write(d, func(old *sib) bool { return slices.Contains(v.rivals[c.row], old) && !countsOn(old) }, s) // what has expired stays
 	if v.value[c.row] = 0; c.do == rem && v.value == [rows]set{} {
 		k.remove(l, v, true)
 	}

@@ -190,6 +190,9 @@ func (w *world) record(k known, c command) *fact {
 		if a.value[f.row] == 0 {
 			f.outranks = f.knew.row[f.row] | f.knew.head
 		}
+		if f.do == add && base != 0 && w.log[f.baseOp].do == rem {
+			f.replaced &^= 1 << f.baseOp
+		}
 		if f.row == 0 {
 			if base = rival(a.tops, str); base > max(a.tops[str], a.tops[cleared]) {
 				base++

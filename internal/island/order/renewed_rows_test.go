@@ -57,3 +57,15 @@ func TestARenewedHashHasTheFieldsOfAnyNumberOfIslands(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalOfAMemberOutlastsTheCountThatFollowsIt(t *testing.T) {
+	const removed = "b put T; a meets b; b add T; a remove T; a add T; a add T; "
+	for _, kind := range []string{" hash f", " zset f"} {
+		for _, then := range []string{expiresAtA, expiresAtA + "a tidies; ", "a DEL; a tidies; "} {
+			steps := strings.ReplaceAll(removed+then+"a add T; a meets b; a tidies; a settles; a tidies", " T", kind)
+			if a, shown := afterTale(t, steps); shown != 16 || a.listed != 1+2 {
+				t.Errorf("%s shows %d and lists %d", steps, shown, a.listed)
+			}
+		}
+	}
+}

@@ -166,7 +166,8 @@ func (s *sequencer) runOnRivals(st *step, o *opened) record.Result {
 		s.loadRow(&st.op)
 	}
 	row, dot, several, stamp := s.state(st), s.builder.Next(), st.op.Several, s.turns.stamp
-	if o.row = (openRow{key: st.op.Key}); o.head.Hides(o.kind, row) {
+	counts := st.op.Kind.Adds() || st.op.Kind == record.Uncount
+	if o.row = (openRow{key: st.op.Key}); o.head.Hides(o.kind, row) || counts && row.HasTomb() {
 		row = row.Clone()
 		o.row = openRow{key: st.op.Key, hides: true, whole: row, shown: o.head.Shown(o.kind, row)}
 	}

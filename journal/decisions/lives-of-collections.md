@@ -39,6 +39,7 @@ It follows from the members. But caches, watches and scans have only the key's s
 | **The removal of a last member takes all that its host held,** and beats nothing. | The first build left it to the tombs. A keeper that had the head and not yet the tombs showed the old members beside those of a new set (`TestANewCollectionInAMergeHasNoTraceOfTheOneThatWasEmptied`). |
 | **A count from nothing follows all that its head has seen.** | A host can have the head of an emptied set without its tombs. A new score then lost to one of those (`TestACountInACutMergeOutlastsARemovalThatItsHeadKnew`). |
 | **An edit of a field stays in that field's life.** | See [the bug](../bugs/edit-of-a-fused-hash-left-half-a-record.md). |
+| **An increment leaves the tomb that it counts on.** | It had replaced it. Once that count expired, another side's increment of the removed value showed, and later counts were added to it: 106 for 5 (`TestARemovalOfAMemberOutlastsTheCountThatFollowsIt`). A model-run tester found that on real processes. The oracle shared the fault. The row keeps one more sibling until it is set or removed. |
 
 ## What the model leaves out
 
@@ -63,7 +64,7 @@ The model's explorer, on the real sequencer and store, found all but the first t
 
 ## What is left
 
-- **A removed field can come back.** One side removes a field, counts on it again, and lets that count expire. The count has replaced the tomb, so another side's increment of the old value then shows. The model does the same, and release 0.5.0 did not (the open case `expiry/removed-field-returns-after-an-expired-count`). A tomb could stay beside the write that follows it, or a cell that has ended could stand for the tomb under it. Neither has been modelled.
+- **A write that sets a member still replaces its tomb.** If that value expires, another side's edit from before the removal shows, as any running loser does.
 - **The explorer still differs** in 2 of 12,000 new histories, seeds 103417 and 105221. Each lists a value that never lost, after a cut merge. Neither has been traced. A history takes tens of milliseconds, so a million have not been run.
 - **A thin link has less room.** `TestASiteThatRejoinsOverAThinLinkRunsEveryCommandOnItsOwnCollections` found its link full on 1 of 8 seeds, and on none in release 0.5.0. The larger heads may be the cause.
 

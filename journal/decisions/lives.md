@@ -48,7 +48,7 @@ The model's version has the sum of the context. The product's cannot, since node
 | Option | Verdict |
 |---|---|
 | Add the count of dropped increments | Two islands that drop different lives join to a lower sum than either had. On paper. |
-| List each cell's place, the greatest first | Chosen, for keys that have had an end, a change of deadline or a pin. All others keep the text that they had. |
+| List each cell's place, the greatest first | Chosen, for keys that have had an end, a change of deadline or a pin. So it is on a blank base, and beside a head. All others keep the text that they had. |
 | List only the cells that the value rests on | Tried, so that a collection's write could take a loser away. A cell can lose to one with a lower place, and the version fell within 100 histories. The head now has a place in the list. |
 
 ## The floor
@@ -93,9 +93,19 @@ Two differences from the model are on purpose, and the explorer allows them (`te
 
 ## Cost
 
-`BenchmarkCommands` on 1,000 keys, the best of three alternate runs on a crowded machine, where runs of one build differed by a quarter:
+These ran on a crowded machine, where runs of one build differed by a quarter. The first two rows are medians of 12 alternate runs, and the others the best of three.
 
-COSTS
+| `BenchmarkCommands`, `BenchmarkLimiter` | Before | With lives | Bytes in the feed |
+|---|---|---|---|
+| `SET` | 3.1 µs | 3.2 µs | 67.6, 67.6 |
+| `INCR` | 3.8 µs | 3.9 µs | 40.6, 39.9 |
+| `SET … EX` | 3.3 µs | 4.3 µs | 79.9, 77.9 |
+| `INCR` and `EXPIRE` | 8.5 µs | 11.8 µs | 99, 113 |
+| A limiter that keeps two ended lives | 5.1 µs | 15.5 µs | 58, 122 |
+
+On a real mesh, one hot limiter took 377 µs of processor time a write, against 91. Each write carries its ended lives until a roll call lets them go.
+
+Nor did the code shrink. Without its tests and the converter, `record` went from 9,415 lines to 10,609.
 
 A count from nothing names its tally, which took 3 bytes more. Leaving out the tallies' number, and a sum that equals its count, won those back.
 
@@ -103,6 +113,7 @@ I looked at naming a log's first tally of a key by the log alone, which needs no
 
 ## Left
 
+- **A version can fall while its value stays.** A write keeps the head of a collection that was deleted long ago, and its version lists that head. If another island frees the marker meanwhile, the merge takes the head away. A count on a blank base now leaves such a head out, and an ended life too. A `SET` or `DEL` cannot tell that the head is so old. Leaving out every lesser head and cell failed within 20 histories, since one version then named two values. The write could instead record in its cell that it has seen the head with no life.
 - **A write with no token has no name.** After its session has moved, a pin also beats another such app's write through the same node, in those 1.8 s: `TestOpenARenewalAfterAScriptBeatsAnotherAppsDeleteThroughItsNode`. The node could tell them apart. It would have to name each write that it sends while another of that key is unanswered, and put the doubt's start in the token.
 - **Past about a million IDs in one split,** a resend from its middle still counts twice: `TestOpenAnIDFromTheMiddleOfAnOverfullSplitCountsTwice`. Either side may have run any of its IDs, so both must keep all their notes. At 1,300 IDs a second, refusing new ones would stop the Go client's increments 13 minutes after any node had died. Notes on disk would move the limit to the disk's size, and were not built.
 - A stock's ledger still fills after some thousands of hosts or corrected minutes, and then refuses commands.

@@ -263,10 +263,13 @@ func randomSteps(seed, many int) (steps []step, eager bool) {
 
 // shortest leaves out all the steps that a history fails without.
 func shortest(steps []step, fails func([]step) bool) []step {
-	for i := 0; i < len(steps); i++ {
+	for i, tries := 0, 0; i < len(steps) && tries < mostTries; i, tries = i+1, tries+1 {
 		if less := slices.Delete(slices.Clone(steps), i, i+1); fails(less) {
-			steps, i = less, -1
+			steps, i = less, i-1
 		}
 	}
 	return steps
 }
+
+// mostTries bounds shortest. A history with rounds of freeing has hundreds of steps, and each try runs them all.
+const mostTries = 300

@@ -316,3 +316,16 @@ func TestAVersionRisesWhenALoserIsDroppedUnderABlankBase(t *testing.T) {
 		t.Errorf("it has gone from %s at %s to %s at %s", show(before), before.Version(), show(after), after.Version())
 	}
 }
+
+func TestAVersionDoesNotFallWhenAnotherHostFreesAnEndedLife(t *testing.T) {
+	north, south := newHost(1), newHost(2)
+	north.live([]timedOp{{0, set("40")}, {0, expireAt(minute(1))}}, 2)
+	south.state = north.state
+	count := incr(2)
+	count.Under = &record.Floor{Times: [7]int64{minute(5), minute(4), minute(3)}}
+	south.do(minute(6), count)
+	after := record.Join(south.state, north.state.Freed(frontier.Dot{Origin: 1, Seq: 100}))
+	if show(after) != `"2"` || after.Version() < south.state.Version() {
+		t.Errorf("it has gone from %s at %s to %s at %s", show(south.state), south.state.Version(), show(after), after.Version())
+	}
+}

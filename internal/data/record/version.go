@@ -75,17 +75,23 @@ func (s State) stringVersion(v *view) string {
 	var places []string
 	top := v.top()
 	for i := range s.siblings {
-		if a := &s.siblings[i]; !a.isOpaque() {
+		if a := &s.siblings[i]; !a.isOpaque() && !slices.ContainsFunc(s.siblings, a.endedLongBefore) {
 			places = append(places, a.place(&top))
 		}
 	}
-	if s.HasHead() { // its writes take the place of the cells that they beat
-		head, _, _ := s.headTop()
+	// A head's writes take the place of the cells that they beat. But one from before the floor may be freed meanwhile.
+	if head, _, _ := s.headTop(); s.HasHead() && (!top.isBlank() || head.stamp >= top.stamp) {
 		places = append(places, string(appendSorting(nil, uint64(head.stamp), uint64(head.dot.Origin), head.dot.Seq))+s.headVersion())
 	}
 	slices.Sort(places)
 	slices.Reverse(places)
 	return string(top.appendPrefix(nil)) + placedMark + strings.Join(places, "_")
+}
+
+// endedLongBefore reports whether a count on a blank base has found s ended, and from before the floor.
+// Another host may free s meanwhile, and nothing would then take its place in the version.
+func (s *Sibling) endedLongBefore(count Sibling) bool {
+	return s.life.isMarked() && count.base.isBlank() && s.Stamp < count.base.stamp && s.life.step < count.life.orNone().step
 }
 
 // versionStamp is the time that starts the version of s.

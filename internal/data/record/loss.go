@@ -21,6 +21,7 @@ const (
 	displaced              // by a restore of one of its key's conflicts
 	adopted                // it came from a backup, in the record at that dot
 	lapsed                 // the record at that dot ended it, perhaps before its time
+	overran                // its life in a collection has, and the record at that dot has archived it without writing its row
 	causes
 )
 

@@ -123,7 +123,11 @@ func (s State) leaving(w Write, siblings []Sibling) State {
 // next is zero if it has none to remove. Neither result shares memory with the row.
 func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
 	if !slices.ContainsFunc(row.siblings, func(a Sibling) bool { return h.fateOf(&a).isDone() }) {
-		return State{}, h.lostAt(t, row, w)
+		hidden = h.lostAt(t, row, w)
+		for i := range hidden {
+			hidden[i].loss.cause = overran
+		}
+		return State{}, hidden
 	}
 	kept, hidden := h.tidied(t, row, w)
 	return row.leaving(w, kept), hidden

@@ -124,7 +124,7 @@ func TestFarWritersPastTheirLinkAreRefusedAtOnce(t *testing.T) {
 					unfilled := saved < carries*9/10
 					if roundTrip < 100*time.Millisecond && times == 2 { // see journal/bugs/half-full-packets-waste-a-full-link.md
 						b.expectFailure(unfilled, "the link carried %d writes a second, of %d", saved, carries)
-						unfilled = false
+						unfilled = saved < carries*8/10 // only the known shortfall is expected
 					}
 					if unfilled || min(first.saved, second.saved)/5 < saved*4/10 || uncertain > saved*8/1000 || refusal > 100*time.Millisecond || small.refused > 0 {
 						t.Error("the link was not shared, or the excess not refused at once")

@@ -74,8 +74,8 @@ func (s State) losers(archived []Sibling) []Sibling {
 		if !s.Written() && !s.IsZero() { // its marker was freed before this loser was archived
 			return a.dismisses()
 		}
-		if a.loss.cause == overran {
-			return false
+		if a.loss.cause == overran { // a renewal may have brought it back
+			return s.HasSibling(a.Dot)
 		}
 		if a.loss.cause == lapsed { // it stays if another island brings the value back, or it would return with the next write
 			return !s.hasSeen(a.loss.dot)

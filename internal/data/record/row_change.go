@@ -49,6 +49,15 @@ func (h *Head) Since(earlier *Head, births []frontier.Dot) Change {
 	return Same
 }
 
+// TakesEnded reports whether h has a new removal of a life that had ended under an earlier head. Only a merge brings one.
+func (h *Head) TakesEnded(earlier *Head) bool {
+	return slices.ContainsFunc(h.removals, func(r removal) bool {
+		return !earlier.past.Has(r.dot) && slices.ContainsFunc(earlier.lives, func(l headLife) bool {
+			return !l.runs() && slices.ContainsFunc(l.births, func(b rank) bool { return r.lives.Has(b.dot) })
+		})
+	})
+}
+
 // revives reports whether h may show cells of a birth that an earlier head has hidden.
 func (h *Head) revives(earlier *Head, l *headLife, birth rank) bool {
 	was := earlier.lifeOf(birth.dot)

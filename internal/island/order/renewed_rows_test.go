@@ -77,3 +77,14 @@ func TestAnArchivedMemberOfALifeThatWasOverrunStaysListed(t *testing.T) {
 		t.Errorf("it lists %d; %s", x.sites["b"].listed, problem)
 	}
 }
+
+// The winner has expired at site b, which therefore shows the loser. Site a has deleted both before that.
+func TestAConflictFromBeforeADelIsListedWhereItsWinnerHadExpired(t *testing.T) {
+	for _, end := range []string{"a DEL", "a put string"} {
+		x, _ := tell(nil)
+		x.goOn("b put hash f; a put hash f; a EXPIRE 30; b meets a; a meets b; " + end + "; b waits 40; b reads; b meets a")
+		if listed := x.sites["b"].conflicts(); listed != 1 {
+			t.Errorf("after %s it lists %d", end, listed)
+		}
+	}
+}

@@ -237,9 +237,11 @@ func (s *Store) followHead(m *members, head record.Head) {
 	old := m.head
 	m.head = head
 	change := head.Since(&old, m.shown.Lives())
-	if change == record.Rejudge && m.extras != nil { // a cell that comes back may be a rival
-		for name := range m.hidden[head.Type].From("") {
-			m.suspects.Add(record.AppendRowKey(nil, head.Type, []byte(m.key), name))
+	if m.extras != nil && (change == record.Rejudge || change != record.Same && head.TakesEnded(&old)) { // a cell that comes back may be a rival, or have been one
+		for t := range record.Types {
+			for name := range m.hidden[t].From("") {
+				m.suspects.Add(record.AppendRowKey(nil, t, []byte(m.key), name))
+			}
 		}
 	}
 	if change != record.Same && m.extras != nil {

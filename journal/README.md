@@ -622,6 +622,7 @@ By the name of the file.
 - [A renewed member's count has needless conflicts](bugs/renewed-members-count-has-needless-conflicts.md)
 - [A renewed stream's reader got its entries again (partly open)](bugs/renewed-stream-repeated-its-entries.md)
 - [A repeat under an ID gave an error for its `PUBLISH`](bugs/repeat-gave-an-error-for-its-publish.md)
+- [In a merge over a thin link, repeated answers and backlog shut out a site's writes](bugs/repeated-answers-filled-a-thin-link.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
 - [A repeated take blocked the take behind it](bugs/repeated-take-blocked-its-pipeline.md)
 - [A sound UTF-16 file was called cut short](bugs/replacement-character-in-an-import.md)

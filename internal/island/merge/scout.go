@@ -62,6 +62,7 @@ func (s *Scout) classFor(peer string, usual link.Class) link.Class {
 type Scout struct {
 	ScoutConfig
 	states
+	answers
 	lists
 
 	routes   []route // found since routedAt

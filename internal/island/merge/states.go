@@ -63,6 +63,7 @@ type note struct {
 	head    []byte
 	records frontier.Frontier
 	msg     []byte
+	answers [][]byte // the keys whose states msg has
 }
 
 // State gives what records add to a key's state in this node's copy. Until it knows, it reports false, and asks.
@@ -97,7 +98,7 @@ func (s *Scout) State(now time.Duration, key []byte, records frontier.Frontier) 
 		if i < 0 {
 			i, s.asks = len(s.asks), append(s.asks, &note{peer: leg.Peer, class: link.Write, head: leg.head(wire.KindWhatStates), records: leg.Records})
 		}
-		s.add(s.asks[i], wire.AppendBytes(nil, key))
+		s.add(now, s.asks[i], wire.AppendBytes(nil, key))
 	}
 	return record.State{}, false
 }
@@ -109,6 +110,7 @@ func (s *Scout) MayChange(key []byte, records frontier.Frontier) bool {
 
 // LinkDown has the questions asked again that may have been lost with a link.
 func (s *Scout) LinkDown(now time.Duration, peer string) {
+	s.forgetAnswers(peer)
 	if s.askedOf[peer] {
 		s.lostAt = now
 	}
@@ -126,20 +128,22 @@ func (s *Scout) knownOf(key []byte) *knownKey {
 	return g
 }
 
-func (s *Scout) add(n *note, item []byte) {
+func (s *Scout) add(now time.Duration, n *note, item []byte) {
 	if n.msg == nil {
 		n.msg = n.records.Append(slices.Clone(n.head))
 	}
 	if n.msg = append(n.msg, item...); len(n.msg) >= noteBytes {
-		s.send(n)
+		s.send(now, n)
 	}
 }
 
-func (s *Scout) send(n *note) {
+func (s *Scout) send(now time.Duration, n *note) {
 	if n.msg != nil && len(n.msg) <= link.MaxMessage && s.Links.Queued(n.peer, n.class) < maxQueuedBytes {
-		s.Links.Send(n.peer, s.classFor(n.peer, n.class), n.msg)
+		class := s.classFor(n.peer, n.class)
+		s.Links.Send(n.peer, class, n.msg)
+		s.noteAnswers(now, n, class)
 	}
-	n.msg = nil
+	n.msg, n.answers = nil, nil
 }
 
 func (s *Scout) onWhatStates(now time.Duration, peer string, r *wire.Reader) {
@@ -158,14 +162,18 @@ func (s *Scout) answer(now time.Duration, q *question) bool {
 	reply := &note{peer: q.peer, class: q.class, head: []byte{wire.KindStates}, records: q.records}
 	full := false
 	q.keys = slices.DeleteFunc(q.keys, func(key []byte) bool {
+		if s.answerIsOnItsWay(now, q, key) {
+			return true
+		}
 		item, size, ok := s.answerFor(now, key, q.records, full)
 		if full = full || ok && size > smallBytes && s.Links.Queued(q.peer, q.class) >= noteBytes; !ok || full {
 			return false
 		}
-		s.add(reply, item)
+		reply.answers = append(reply.answers, key)
+		s.add(now, reply, item)
 		return true
 	})
-	s.send(reply)
+	s.send(now, reply)
 	return len(q.keys) == 0
 }
 
@@ -204,12 +212,13 @@ func (s *Scout) onStates(now time.Duration, r *wire.Reader) {
 }
 
 func (s *Scout) stepStates(now time.Duration) {
+	s.sweepAnswers(now)
 	if len(s.questions) > 0 && now >= s.lookAt {
 		s.lookAt = now + lookEvery
 		s.questions = slices.DeleteFunc(s.questions, func(q *question) bool { return s.answer(now, q) || now >= q.until })
 	}
 	for _, n := range s.asks {
-		s.send(n)
+		s.send(now, n)
 	}
 	if s.asks = nil; s.knownBytes > maxKnownBytes || now-s.usedAt > keepCut {
 		s.known, s.knownBytes = nil, 0

@@ -8,6 +8,7 @@ import (
 // Progress describes a queue of bytes.
 type Progress struct {
 	Sent   uint64 // in all
+	Acked  uint64 // of those, so many of the first are known to have arrived
 	Unsent int
 	Waited time.Duration // by the oldest of those
 	// OnPath is how long packets have lately waited in queues on their way out.
@@ -21,7 +22,7 @@ func (e *Endpoint) Progress(now time.Duration, peer string, class Class) Progres
 		return Progress{}
 	}
 	s := &l.out[class]
-	p := Progress{Sent: s.sent, Unsent: s.unsent(), OnPath: l.control.last.queue}
+	p := Progress{Sent: s.sent, Acked: s.floor, Unsent: s.unsent(), OnPath: l.control.last.queue}
 	if i := sort.Search(s.messages.len(), func(i int) bool { return s.messages.at(i).end() > s.sent }); i < s.messages.len() {
 		p.Waited = now - s.messages.at(i).at
 	}

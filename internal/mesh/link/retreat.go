@@ -77,6 +77,9 @@ func (c *congestion) endRetreat(now, trip time.Duration, n *lane, rtt *roundTrip
 	t := n.retreat
 	n.retreat = retreat{}
 	queue := c.queueNow() - seconds(float64(t.beside)/t.all)
+	if n == &c.backlog { // on a slow path, another link's target may be higher by a packet's time
+		t.target += min(seconds(MaxPacket/max(t.all, minRate)), liveQueue)
+	}
 	if queue > t.target {
 		rtt.rebase(now, max(trip, rtt.least()))
 		c.meter.least.reset(now, c.meter.least.get()+queue)

@@ -51,6 +51,8 @@ The model's version has the sum of the context. The product's cannot, since node
 | List each cell's place, the greatest first | Chosen, for keys that have had an end, a change of deadline or a pin. So it is on a blank base, and beside a head. All others keep the text that they had. |
 | List only the cells that the value rests on | Tried, so that a collection's write could take a loser away. A cell can lose to one with a lower place, and the version fell within 100 histories. The head now has a place in the list. |
 
+A lapsed count's conflict has a branch for its life, in the one form that 0.5.0 can restore. That sorted above its key's version, so the list's mark is now a slash, which sorts above a branch.
+
 ## The floor
 
 A count on a key that has long been missing still has a blank base, at the floor's time. It had needed an era, a strict form, and an exception for ends of the host's own log. Now it has one number: the stamp of the write that it stands for. It adds to whatever is on that write. If that has a value, the sum goes back to that base, so no blank base ever has a value.

@@ -143,6 +143,11 @@ func TestAMarkerHasNoValue(t *testing.T) {
 
 // baseOf cuts the count of changes, and what follows it, from a version.
 func baseOf(version string) string {
+	if rank, placed, ok := strings.Cut(version, "/q"); ok {
+		if version = rank; strings.HasPrefix(placed, "01") {
+			version += ".0000000000000001" // the only branch that a key can have
+		}
+	}
 	parts := strings.Split(version, "-")
 	return strings.Join(parts[:min(len(parts), 3)], "-")
 }

@@ -18,7 +18,7 @@ func stockBase(ledger []byte) base {
 	return base{dot: frontier.Dot{Origin: stockOrigin, Seq: 1}, stamp: stockStamp, value: ledger, exists: true}
 }
 
-var stockRank = strings.TrimRight((&Sibling{base: stockBase(nil)}).version(), "0")
+var stockRank = string(new(stockBase(nil)).rank().appendPrefix(nil))
 
 // IsStock reports whether a version is that of a stock.
 func IsStock(version string) bool { return strings.HasPrefix(version, stockRank) }

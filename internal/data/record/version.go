@@ -20,14 +20,14 @@ import (
 // An end, a change of deadline or a pin can take increments away. From then on, the versions on that base list the place of each
 // cell, the greatest first. A write's place is above all that it has seen, and a mark raises its cell's.
 // So do all versions of a key that has a head, which may beat a cell and not its next write. And so do those on a blank base,
-// which adds up cells on other bases.
+// which adds up cells on other bases, and those on a branch.
 //
 //	plain  = prefix, "-", increments, and for a counter "-", total
-//	placed = prefix, "-q", the places with "_" between them
+//	placed = prefix with no branch, "/q", the branch, the places with "_" between them
 //	prefix = stamp, "-", origin, "-", seq, and for a branch ".", branch
 
-// placedMark sorts above every count of increments, and above the marks of earlier releases.
-const placedMark = "-q"
+// placedMark sorts above every count of increments, every loser's branch, and the marks of earlier releases.
+const placedMark = "/q"
 
 // Version is text that names one value, and sorts in the order in which a key may move.
 // Neither Apply nor Join lowers it. It is empty for a key that was never written.
@@ -56,7 +56,7 @@ func (s State) Written() bool { return len(s.siblings) > 0 }
 func (s State) SameVersion(t State) bool {
 	if len(s.siblings) == 1 && len(t.siblings) == 1 && !s.HasHead() && !t.HasHead() {
 		a, b := &s.siblings[0], &t.siblings[0]
-		if a.isPlain() && b.isPlain() && !a.base.isBlank() {
+		if a.isPlain() && b.isPlain() && a.base.mayBePlain() {
 			return a.sameVersion(b)
 		}
 		x, y := a.life.orNone().end, b.life.orNone().end
@@ -69,7 +69,7 @@ func (s State) stringVersion(v *view) string {
 	if !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !a.isOpaque() }) {
 		return ""
 	}
-	if v.hasPlainVersion() && !s.HasHead() && !v.winner.base.isBlank() {
+	if v.hasPlainVersion() && !s.HasHead() && v.winner.base.mayBePlain() {
 		return v.winner.version()
 	}
 	var places []string
@@ -85,8 +85,10 @@ func (s State) stringVersion(v *view) string {
 	}
 	slices.Sort(places)
 	slices.Reverse(places)
-	return string(top.appendPrefix(nil)) + placedMark + strings.Join(places, "_")
+	return string(appendSorting(append(top.rank().appendPrefix(nil), placedMark...), uint64(top.branch))) + strings.Join(places, "_")
 }
+
+func (a *base) mayBePlain() bool { return !a.isBlank() && a.branch == 0 }
 
 // endedLongBefore reports whether a count on a blank base has found s ended, and from before the floor.
 // Another host may free s meanwhile, and nothing would then take its place in the version.

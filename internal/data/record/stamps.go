@@ -1,6 +1,10 @@
 package record
 
-import "atoll/internal/data/frontier"
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
 
 // Stamps are the times of a key's latest writes, as a late write must respect them.
 type Stamps struct {
@@ -53,8 +57,17 @@ func (s State) StampsOfSession(session uint64, but Writer, skip frontier.Frontie
 	}).Stamps(skip)
 }
 
-// Overwrite gives the key's last write, if that is a Set or Del.
+// Overwrite gives the key's last write, if that is a Set or Del, or has made a collection.
 func (s State) Overwrite() (Write, bool) {
-	w := s.winner()
-	return w.Write, !s.IsZero() && w.Dot == w.base.dot
+	v := s.view()
+	last := v.winner.Write
+	if !v.underHead {
+		return last, !s.IsZero() && last.Dot == v.winner.base.dot
+	}
+	head := s.Head()
+	last.Writer = head.topBy.node
+	showsEarlier := func(l headLife) bool {
+		return l.shows && slices.ContainsFunc(l.births, func(birth rank) bool { return birth.stamp < last.Stamp })
+	}
+	return last, !slices.ContainsFunc(head.lives, showsEarlier)
 }

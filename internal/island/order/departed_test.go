@@ -42,6 +42,35 @@ func TestAWriteWhoseClientHasGoneGoesBeforeAnotherNodesLaterOverwrite(t *testing
 	}
 }
 
+func TestAWriteWhoseClientHasGoneGivesWayToNoMereAddAndToNothingOfItsOwnNode(t *testing.T) {
+	const own, other = 0, 1
+	key := []byte("k")
+	add := func(member string) []record.Op {
+		return []record.Op{record.OpenOp(record.TypeSet, key, 1), {Key: record.AppendRowKey(nil, record.TypeSet, key, member)}}
+	}
+	del := []record.Op{{Kind: record.Del, Key: key}}
+	for name, c := range map[string]struct {
+		rival  []record.Op
+		writer record.Writer
+		runs   bool
+	}{
+		"another node's DEL":     {del, other, false},
+		"another node's new set": {append(del[:1:1], add("g")...), other, false},
+		"another node's add":     {add("g"), other, true},
+		"its own node's DEL":     {del, own, true},
+	} {
+		s := newTestSequencer(1, store.New())
+		s.runFor(t, 10+other, 500, add("f")...)
+		s.runFor(t, 10+c.writer, 1150, c.rival...)
+		turn := turnAt(0, 1400)
+		turn.Since = 1000
+		s.runFor(t, 10+own, 1600, setIn(turn, "k", "late"))
+		if value, _ := s.store.Get(nil, key); string(value) == "late" != c.runs {
+			t.Errorf("after %s, k is %q", name, value)
+		}
+	}
+}
+
 func TestADepartedClientsRenameRunsLastIfAnotherNodeHasSetItsSource(t *testing.T) {
 	s := newTestSequencer(1, store.New())
 	a, b := []byte("a"), []byte("b")

@@ -287,6 +287,7 @@ By the name of the file.
 - [A closed connection's command was half applied](bugs/closed-command-was-cut-in-half.md)
 - [A closed connection's `XREADGROUP` ended its node](bugs/closed-group-read-ended-the-node.md)
 - [A closed client's script is dropped for a key that it only reads](bugs/closed-script-is-dropped-for-a-key-it-reads.md)
+- [A closed client's STORE gave way to its own delete](bugs/closed-store-gave-way-to-its-own-delete.md)
 - [A closed client's write was left out, and nothing said so](bugs/closed-write-left-no-trace.md)
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
 - [A closed connection's write undid its app's later script, move or removal](bugs/closed-write-undid-a-later-script.md)
@@ -471,6 +472,7 @@ By the name of the file.
 - [A standby's late tail granted a lock twice and undid saved decrements](bugs/late-tail-undid-saved-writes.md)
 - [Leaders that kept stalling stopped a far site's writes for as long as that lasted](bugs/leaders-that-keep-stalling.md)
 - [Leaders that woke together saved beside the new host](bugs/leaders-that-wake-together.md)
+- [Leads that are left after merging by lives (open)](bugs/leads-left-after-lives.md)
 - [Three leads on conflicts and deleted members](bugs/leads-on-conflicts.md)
 - [A limited user's backup did not say that it left keys out](bugs/limited-backup-said-nothing.md)
 - [A link kept one root key for life, and a snapshot repeated its nonces](bugs/link-keys.md)
@@ -509,6 +511,7 @@ By the name of the file.
 - [A node with no `settings.json` had no password or TLS](bugs/missing-settings-dropped-the-password.md)
 - [A pipeline that read and then set each key lost half its writes](bugs/mixed-pipeline-ran-out-of-time.md)
 - [A cache that had changed sides called a history empty](bugs/moved-cache-called-a-history-empty.md)
+- [A cache that changed sides served collections without its own side's writes](bugs/moved-cache-missed-members.md)
 - [A cache that changed sides served a value that it knew was old](bugs/moved-cache-served-what-it-knew-was-old.md)
 - [Folders that were stopped and moved locked a stock](bugs/moved-folders-locked-a-stock.md)
 - [A break nearby, on a long path, excused a due write](bugs/near-break-on-a-long-path.md)

@@ -1,0 +1,44 @@
+# Leads that are left after merging by lives (open)
+
+Each was seen on release 0.6.0's code, and none has a test that is expected to fail.
+
+## Wrong answers
+
+| Lead | To repeat it |
+|---|---|
+| A restore over a counter lists another total: 12 for 1 | `go test ./internal/data/record -run ARestoreDropsOnly -rapid.seed=5169797` |
+| Two keepers of an island list different conflicts after a cut and a restart, on 2 of 600 keys | `test/cases/explore BINARY --seed 21 --faults cut kill` |
+| A needless conflict after a cut, in 4 of 20,000 histories. In 203267 the model has it too | `go test ./internal/island/order -run AgreeWithTheModel -explored 1 -first-history N`, for 103417, 105221, 203267, 205619 and 1286681 |
+| A string's version falls when the head beside it is freed | [Lives](../decisions/lives.md), under what is left |
+| A follower got a connection's later entry before ten earlier ones | Split, kill the far site's keepers, heal, and add as they restart. It came once in 12 tries |
+| In 3 of 12,000 histories with expiry, a reader gets nil for older entries | [Stream readers](../decisions/stream-readers.md) |
+| `restore --overwrite` listed a set's unchanged member as a conflict, once | `test/cases/explore`, on a key of mixed types |
+
+## Scripts that pass by their seeds' timing
+
+The first three also fail on other seeds without lives.
+
+| Test | Failure |
+|---|---|
+| `TestABriefMeetingBeforeARealSplit…` | 5.45 s with no write, in 3 of 180 runs; seeds 29 and 82 |
+| `TestReadsGoOnThroughStallsInAMerge` | No read for 2.4 s |
+| `TestAnIdleLeafWakesForLittleButItsProofs` | 35 passes a second |
+| `TestTheKeepersOfALargeSiteRestartTogether` | A storm of links, and a wait of 5.9 to 6.8 s, in 1 of 30 runs |
+| `TestASiteThatRejoinsOverAThinLinkRunsEveryCommand…` | On seed 12 a new ID's verdict is unknown 6 s after the heal |
+
+## Processor time
+
+Microseconds of the whole mesh for each write, on `atoll up --direct`. Each is one run on a crowded machine, before the store stopped judging every row at each end.
+
+| Write | 0.5.0 | Lives |
+|---|---|---|
+| `SET`; `INCR` | 31; 37 | 27; 35 |
+| `HSET` | 91 | 158 |
+| `XADD` | 124 | 168 |
+| One hot string limiter | 91 | 377 |
+| 300 hash limiters of 100 ms, in Lua | 252 | 1,562 |
+| A sliding window in a sorted set | 264 | 740 |
+| `ZADD` and `ZPOPMIN` on ten keys | 321 | 1,155 |
+
+After that change, one hot hash of 100 fields took 360 to 650 with windows of 100 ms, and 1,300 to 2,000 with 20 ms. Release 0.5.0 takes 150 with either.
+A key carries its ended lives until a roll call, and each write decodes and encodes its whole head.

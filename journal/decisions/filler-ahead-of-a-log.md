@@ -28,3 +28,7 @@ Small frames were already written over zeros that had been written, so nothing c
 - A power cut that ruins both the sector being written and its guard now counts as damage. That keeper waits for a whole host, or for every known node.
 
 The filler is one fixed word, so that tools can find a log's end. A frame whose own values hold that word at the end of a piece can still pass for torn if it is damaged. No ordinary value does.
+
+## A test that padding made flaky
+
+`TestADamagedLog` flips a bit a tenth of the way into a log, and waits for the node to report damage. It failed once, with no report. Frames are now padded with zeros that no checksum covers, and a flip there harms nothing. The test now flips the next byte that is not zero.

@@ -16,8 +16,12 @@ import (
 func TestADamagedLog(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(log []byte, middle int) []byte{
-		"cut short":   func(log []byte, middle int) []byte { return log[:middle] },
-		"flipped bit": func(log []byte, middle int) []byte { log[middle] ^= 4; return log },
+		"cut short": func(log []byte, middle int) []byte { return log[:middle] },
+		"flipped bit": func(log []byte, middle int) []byte {
+			// The zeros between frames hold nothing, so a flip there is no damage.
+			log[middle+slices.IndexFunc(log[middle:], func(b byte) bool { return b != 0 })] ^= 4
+			return log
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -42,3 +42,7 @@ Microseconds of the whole mesh for each write, on `atoll up --direct`. Each is o
 
 After that change, one hot hash of 100 fields took 360 to 650 with windows of 100 ms, and 1,300 to 2,000 with 20 ms. Release 0.5.0 takes 150 with either.
 A key carries its ended lives until a roll call, and each write decodes and encodes its whole head.
+
+## The main job's first merge
+
+In three runs of `tidewater`, the merge at 65 s could be read everywhere after 38.5, 30.7 and 150.9 s. Release 0.5.0, in turn with it, took 24.4, 21.7 and 24.0 s. The physical machine was busy, but the 30.7 s came in the calmest run of the six. Nobody has profiled it. Suspect the cost of importing and listing forked states, and the roll calls that now run in a split. The older release broke down at the last merge in all three runs, with waits of 15 to 16 s, where this code waited 7.4, 3.2 and 14.7 s.

@@ -395,3 +395,22 @@ and 0.97 for peak memory. So only pipelined reads are twice Valkey's.
 
 With `-run '^$' -bench BigRun -benchtime 1x`, on 4 cores of a shared AMD EPYC, 70 million operations take 27 s and 4.8 GB to check,
 record included. With `-keepers 10`, which makes nine nodes in ten caches, they take 33 s and 5.3 GB. Many faults or one very hot key cost more.
+
+## The main job on 0.4.0 and 0.5.0
+
+`tidewater` ran on each in turn, three times.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Runs that kept every promise | 2 of 3 | **0 of 3** |
+| Longest wait | 8.46; 4.26; 3.83 s | 5.31; 5.13; 5.21 s |
+| Writes that waited too long | 1,219; 0; 0 | 7; 1; 1 |
+| Longest wait at a merge | 8.5; 3.5; 2.9 s | 5.3; 3.3; 4.8 s |
+| The p99 wait, from 5 s after each event | 0.75; 0.41; 0.49 s | 0.54; 0.52; 0.61 s |
+| The largest merge can be read everywhere after | 21; 19; 19 s | 22; 22; 21 s |
+| Writes never confirmed as saved | 0.08; 0.05; 0.05% | 0.06; 0.06; 0.06% |
+| Reads refused | 0.005; 0.005; 0.005% | 0.005; 0.005; 0.006% |
+| Processor time on caches | 2,197; 2,133; 2,182 s | 2,248; 2,270; 2,270 s |
+| Processor time on keepers | 2,160; 2,095; 2,170 s | 2,212; 2,237; 2,232 s |
+
+None of these runs lost a saved write or gave a wrong answer. The physical machine was busy in the first run of each. 0.5.0's fixes take 3 to 4% more processor time.

@@ -3,8 +3,10 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"atoll/internal/storage/disk"
 	"atoll/test/drill/check"
 	"atoll/test/drill/scenario"
 	"atoll/test/drill/topology"
@@ -184,10 +186,11 @@ func (w *World) Damage(m *Machine) {
 	m.noteDiskLost()
 	name := pick(w.rand, names...)
 	// Most of a log is unused room, so aim within what was written.
-	size := len(m.Disk.Bytes(name))
-	for data := m.Disk.Bytes(name); size > 1 && data[size-1] == 0; {
-		size--
+	unused := "\x00"
+	if strings.HasPrefix(name, "log-") {
+		unused += disk.Filler
 	}
+	size := max(1, len(strings.TrimRight(string(m.Disk.Bytes(name)), unused)))
 	at, err := w.aim(name, m.Disk.Bytes(name), size), error(nil)
 	if w.oneIn(2) {
 		w.logf("flip a bit at %d of %s's %s", at, m.ID, name)

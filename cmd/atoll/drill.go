@@ -22,7 +22,8 @@ func newDrillCommand() *cobra.Command {
 	var opts drill.Options
 	var reportFile, htmlFile string
 	var seed uint64
-	var types bool
+	var types, full bool
+	var scale float64
 	cmd := &cobra.Command{
 		Use:   "drill [SCENARIO]",
 		Short: "Run load and faults on a local mesh, and check every promise",
@@ -39,6 +40,14 @@ SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. 
 			switch random := cmd.Flags().Changed("random"); {
 			case random && len(args) > 0:
 				err = errors.New("give a scenario or --random, not both")
+			case full && !random:
+				err = errors.New("--full needs --random SEED")
+			case !full && cmd.Flags().Changed("scale"):
+				err = errors.New("--scale needs --full")
+			case !(scale >= scenario.LeastScale && scale <= 1):
+				err = fmt.Errorf("--scale must be from %v to 1", scenario.LeastScale)
+			case full:
+				sc = scenario.RandomFull(seed, scale)
 			case random:
 				sc = scenario.Random(seed)
 			case len(args) > 0:
@@ -59,6 +68,10 @@ SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. 
 	// Tries faults that nobody wrote down; that gain was not measured. Off, since a drill usually plays a named scenario.
 	// Give it, with many seeds, after a change to the protocol. No journal entry covers it.
 	cmd.Flags().Uint64Var(&seed, "random", 0, "drill a scenario invented from this `seed`")
+	// Tries workloads that nothing was tuned on. Off, since it needs about 32 cores.
+	// Give it, with new seeds, after a change to flow control or merges. See journal/decisions/a-family-of-drills.md.
+	cmd.Flags().BoolVar(&full, "full", false, "with --random: 400 nodes, 2 million keys and 30,000 writes a second")
+	cmd.Flags().Float64Var(&scale, "scale", 1, "with --full: this `fraction` of the nodes, keys and load")
 	// Checks every data type under any scenario's faults. Off, so that the figures stay comparable.
 	// Give it before a release. See journal/decisions/checks-that-can-fail.md.
 	cmd.Flags().BoolVar(&types, "types", false, "also use and check every data type")

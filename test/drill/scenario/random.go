@@ -27,7 +27,7 @@ func Random(seed uint64) *Scenario {
 	if g.oneIn(3) {
 		g.flapFirst()
 	}
-	slices.SortStableFunc(g.s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	g.sortEvents()
 	return g.s
 }
 
@@ -54,6 +54,10 @@ func (g *generator) millis(least, most int) time.Duration {
 func (g *generator) add(at time.Duration, e Event) {
 	e.At = at
 	g.s.Events = append(g.s.Events, e)
+}
+
+func (g *generator) sortEvents() {
+	slices.SortStableFunc(g.s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 }
 
 func (g *generator) sites() {
@@ -93,6 +97,10 @@ func (g *generator) link(a, b, kind string, up bool) {
 	if kind == "tunnel" {
 		medium.RTT, medium.MTU = g.millis(40, 120), pick(g, 1280, 1400)
 	}
+	g.join(a, b, kind, medium, up)
+}
+
+func (g *generator) join(a, b, kind string, medium Medium, up bool) {
 	g.s.Links = append(g.s.Links, Link{Name: a + "-" + b + "-" + kind, Between: [2]string{a, b}, Kind: kind, Medium: medium, Up: up})
 }
 

@@ -14,20 +14,6 @@ import (
 // leaves sends some commands after a second's silence, and closes. It gives the function that has the node take them up.
 func (f *fake) leaves(t *testing.T, commands ...string) (serve func()) {
 	ours, theirs := connectedSockets(t)
-	raw, _ := ours.SyscallConn()
-	for came := (time.Time{}); came.IsZero(); { // the kernel takes a moment to begin stamping
-		_, _ = theirs.Write([]byte{0})
-		time.Sleep(time.Millisecond)
-		before := time.Now()
-		_ = raw.Read(func(fd uintptr) bool {
-			askForStamps(fd)
-			n, stamp, _ := receiveStamped(fd, make([]byte, 1), 0)
-			if stamp.Before(before) {
-				came = stamp
-			}
-			return n > 0
-		})
-	}
 	_, _ = theirs.Write(encode(commands...))
 	theirs.Close()
 	time.Sleep(briefBurst)

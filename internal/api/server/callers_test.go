@@ -34,29 +34,61 @@ func TestAWriteThatComesWithItsClientsCloseIsPutInOrder(t *testing.T) {
 		for _, door := range []bool{false, true} {
 			for gone, want := range map[bool]string{false: c.ifWaits, true: c.ifGone} {
 				t.Run(fmt.Sprintf("%s, %s, door %v, gone %v", c.meanwhile, c.write, door, gone), func(t *testing.T) {
-					f := start(t, Config{})
-					app := f.dial()
-					app.script("PING", "+PONG")
-					ours, theirs := connectedSockets(t)
-					if sendWithClose(theirs, c.write); gone {
-						theirs.Close()
-					}
-					serve := func() []byte {
-						f.serveNow(ours, 0)
-						reply, _ := io.ReadAll(theirs)
-						return reply
-					}
-					app.script(c.meanwhile, "...")
-					if door {
-						serve = f.throughDoor(t, ours, c.write)
-					}
-					if reply := serve(); !gone && string(reply) != c.reply+"\r\n" {
-						t.Errorf("got %q", reply)
-					}
-					app.script("MGET k other", want)
+					withoutSilence(t, func() (took time.Duration, wrong error) {
+						f := start(t, Config{})
+						app := f.dial()
+						app.script("PING", "+PONG")
+						began := time.Now()
+						ours, theirs := connectedSockets(t)
+						if sendWithClose(theirs, c.write); gone {
+							theirs.Close()
+						}
+						serve := func() []byte {
+							f.serveNow(ours, 0)
+							reply, _ := io.ReadAll(theirs)
+							return reply
+						}
+						app.script(c.meanwhile, "...")
+						if door {
+							serve = f.throughDoor(t, ours, c.write)
+						}
+						reply := serve()
+						took = time.Since(began)
+						app.send("MGET k other")
+						if values := app.reply(); values != want || !gone && string(reply) != c.reply+"\r\n" {
+							wrong = fmt.Errorf("got %q, and then %s; want %s", reply, values, want)
+						}
+						return took, wrong
+					})
 				})
 			}
 		}
+	}
+}
+
+// withoutSilence is for a script in which the network holds nothing up. A pause of the machine looks to the node as if it
+// had, which calls for other answers. So a run that was long enough to hold such a pause cannot fail, and is made again.
+func withoutSilence(t *testing.T, run func() (took time.Duration, wrong error)) {
+	for tries := 1; ; tries++ {
+		took, wrong := run()
+		if wrong == nil {
+			return
+		}
+		if took < briefBurst || tries == 10 {
+			t.Fatal(wrong)
+		}
+	}
+}
+
+func TestAPauseDoesNotShortenAnHTTPClientsSilence(t *testing.T) {
+	f := &fake{born: time.Now()}
+	ours, _ := connectedSockets(t)
+	outer, _ := Callers{Listener: oneClient{conn: ours}}.Accept()
+	c := &conn{server: &Server{backend: f}, sock: &socket{caller: outer.LocalAddr().(*caller)}}
+	accepted := f.Now()
+	f.pause.Store(int64(20 * time.Millisecond))
+	if late := c.sendingOf(&call{}).quietSince - accepted; late > 0 {
+		t.Errorf("a rival in the first %v after the client came would go unseen", late)
 	}
 }
 

@@ -41,6 +41,7 @@ type fake struct {
 	tearsAt         atomic.Int64                // counts down the calls of Intact to the next gap
 	arrivals        atomic.Pointer[chan func()] // if not nil, for the test to let them go on
 	lead            atomic.Int64                // of its mesh clock
+	pause           atomic.Int64                // for which the next reader of its clock is held up
 	givenUp         atomic.Int32
 	allowance       atomic.Pointer[order.Allowance]
 	held            atomic.Pointer[frontier.Frontier]
@@ -94,7 +95,11 @@ func start(t testing.TB, cfg Config) *fake {
 	return f
 }
 
-func (f *fake) Now() time.Duration                      { return time.Since(f.born) + time.Hour }
+func (f *fake) Now() time.Duration {
+	time.Sleep(time.Duration(f.pause.Swap(0)))
+	return time.Since(f.born) + time.Hour
+}
+
 func (f *fake) Serving(now time.Duration) bool          { return f.Fresh(now) }
 func (f *fake) MeshTime(now time.Duration) int64        { return now.Milliseconds() + f.lead.Load() }
 func (f *fake) GiveUp(*order.Request)                   { f.givenUp.Add(1) }

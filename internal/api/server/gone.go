@@ -84,8 +84,9 @@ func (c *conn) sendingOf(k *call) sending {
 	if caller := c.caller(); caller != nil {
 		var silence time.Duration
 		s.Machine, s.sock, s.first = caller.machine, &caller.sock, false
+		now := c.server.backend.Now() // first, so that a pause between the two clocks hides no rival
 		silence, fresh = caller.silence()
-		s.quietSince = c.server.backend.Now() - silence
+		s.quietSince = now - silence
 	} else if s.quietSince = min(c.quietSince, k.arrived); fresh {
 		s.quietSince = c.opened
 		if c.came != 0 && k.arrived == c.readFirst {

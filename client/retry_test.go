@@ -63,6 +63,37 @@ func TestAWriteInDoubtIsNotRepeatedInAnotherIsland(t *testing.T) {
 	is(t, "1")(c.Get(ctx, "stock"))
 }
 
+// Both islands could give out its units before the merge has taken one run back.
+func TestAPutInDoubtRunsInNoOtherIsland(t *testing.T) {
+	m, ctx := startFaulty(t), t.Context()
+	base, camp := patient(t, m.Addr(meshtest.Keeper)), patient(t, m.Addr("camp-1"))
+	is[int64](t, 1)(base.Stock(ctx, "beds", "base", 1))
+	meshtest.Await(t, "the stock", func() bool { total, _ := camp.Get(ctx, "beds"); return total == "1" })
+	m.Split(t)
+	is[int64](t, 2)(camp.Put(ctx, "beds", 1))
+	is[int64](t, 2)(base.Put(ctx, "beds", 1))
+	unlucky := func() *client.Client {
+		cut := &cutter{addr: m.Addr("camp-1"), stayOff: true}
+		cut.armed.Store(true)
+		return open(t, client.Options{Addrs: m.Addrs("camp-1", meshtest.Keeper), Dial: cut.dial, RetryFor: time.Second})
+	}
+	idOf(t, errOf(unlucky().Put(ctx, "beds", 10)))
+	c, put := unlucky(), []any{"ATOLL.ONCE", "delivery", "ATOLL.PUT", "beds", 100}
+	idOf(t, errOf(c.Do(ctx, put...)))
+	moved := open(t, client.Options{Addrs: m.Addrs(meshtest.Keeper), Token: c.Token(), RetryFor: -1})
+	meshtest.Await(t, "an answer to the app's own resend", func() bool {
+		total, err := moved.Do(ctx, put...)
+		if err == nil {
+			t.Fatalf("it has run again, and left %v", total)
+		}
+		return errors.Is(err, client.ErrUncertain)
+	})
+	is[int64](t, 3)(base.Put(ctx, "beds", 1))
+	m.Fault(t, "{do: heal}")
+	meshtest.Await(t, "the first answer", func() bool { total, _ := moved.Do(ctx, put...); return total == int64(112) })
+	meshtest.Await(t, "each put once", func() bool { total, _ := moved.Get(ctx, "beds"); return total == "114" })
+}
+
 // The node stays down, so ATOLL.OUTCOME alone could not settle a write that was never ordered.
 func TestIncrementsOutliveTheirHostOrTheirCachesKeeper(t *testing.T) {
 	t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"atoll/internal/api/written"
+	"atoll/internal/data/record"
 	"atoll/internal/data/session"
 )
 
@@ -92,6 +93,7 @@ type loss struct {
 	ifLost                     string
 	keys, retimed, overwritten [][]byte // the first are sorted
 	created                    [][]byte
+	ids                        [][]byte      // the keys of those that the app chose, and so may send again to any island
 	anyKey                     bool          // one of them is of an unknown kind, and may write keys that it does not name
 	at                         time.Time     // when it became final
 	settled                    chan struct{} // see linger
@@ -105,6 +107,9 @@ func lossOf(ifLost string, calls []*call) *loss {
 			keys, retimed, overwritten := written.Keys(words)
 			l.retimed, l.created = append(l.retimed, retimed...), append(l.created, written.Creates(words)...)
 			l.keys, l.overwritten, l.anyKey = append(l.keys, keys...), append(l.overwritten, overwritten...), l.anyKey || k.kind != write
+		}
+		if k.ownID {
+			l.ids = append(l.ids, record.KeyOfID([]byte(k.id)))
 		}
 	}
 	slices.SortFunc(l.keys, bytes.Compare)
@@ -129,6 +134,9 @@ func (l *loss) after(seen session.Token) session.Token {
 		seen = seen.Lost(bound)
 	} else if len(l.keys) > 0 {
 		seen = seen.Lost(bound, l.keys...)
+	}
+	for _, id := range l.ids {
+		seen = seen.Attempted(id, bound.Floor)
 	}
 	return seen.Retimed(l.retimed...).Overwrote(l.overwritten...).Created(l.created...).Changed(l.keys...)
 }

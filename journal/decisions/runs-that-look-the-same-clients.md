@@ -84,7 +84,7 @@ East has no units of a stock, and is cut off from West for an hour.
 | 5 s | `ATOLL.ONCE id ATOLL.PUT beds 10` | The app has moved | The app has moved |
 | 6 s | `ATOLL.TAKE beds 10` | Must be refused | Must be given: 10 units were put, and none taken |
 
-East gives them, and the merge lists run 1's overdraft. The app has the same record in both runs, so a token or a mark on the second attempt tells East nothing. Holding back the units of every put that may be a second attempt would refuse run 2 until the heal, which may never come.
+East gives them, and the merge lists run 1's overdraft. The resend has no token, so East cannot tell it from a first attempt. Holding back the units of every put that may be a second attempt would refuse run 2 until the heal, which may never come.
 
 Case: `stocks/doubled-put-overspends-stock`.
 
@@ -141,6 +141,6 @@ A model that wrote none of these tried to tell each pair apart, on paper, from t
 
 **A first write that is already in the node.** The node has its bytes before it has the second's, and can see that. It should start the second only once each earlier connection of that address has been parsed, and has started its writes of that key. That answer suits both runs, so this is no limit. The record breaks no guarantee, since the first write had no answer yet. It stays a known issue until the wait is built, or measured and rejected.
 
-**A put that the Go client resends.** Both runs of pair 5 are second attempts. The client knows that, and its token brings East the doubt, so East can tell them from a first attempt. One answer then keeps the guarantees in both: `UNCERTAIN`, until East has heard from every node that may have run the ID. In run 2 that delays 10 units until the heal or a write-off, as a share that is out of reach does. A first attempt, which is nearly every put, would not wait. Giving the units breaks two promises in run 1: that a stock holds, and that no retry of that client takes effect twice. This stays a known issue.
+**A put that the Go client resends.** Both runs of pair 5 are second attempts. The client knows that, and its token brings East the doubt, so East can tell them from a first attempt. One answer then keeps the guarantees in both: `UNCERTAIN`, until East has heard from every node that may have run the ID. In run 2 that delays 10 units until the heal or a write-off, as a share that is out of reach does. A first attempt, which is nearly every put, would not wait. Giving the units breaks two promises in run 1: that a stock holds, and that no retry of that client takes effect twice. [That is fixed](../bugs/resent-put-was-spent-twice.md), for any client that carries its token.
 
 **A large burst to an app on the node's machine.** The node sees that socket drain. It could send a little, and hold the rest until that has been read. A quick app then gets it all, and a slow one gets `STALE`. Only that first part would still age unseen. This stays a known issue (`watches/burst-ages-in-a-slow-readers-socket`).

@@ -68,6 +68,35 @@ func TestAStockCommandThatRunsInSeveralIslandsCountsOnce(t *testing.T) {
 	}
 }
 
+// The app's node is cut off with its site, and the app carries its token to another.
+func TestAPutThatIsResentWithItsTokenWaitsForTheOtherIsland(t *testing.T) {
+	withStock(t, func(b bench) {
+		a, put := b.roamingApp(), record.Once(nil, []byte("id"), []record.Op{putOp(5)})
+		b.Do(splitOffB)
+		if s := a.answerTo(a.write("b-2", put...)); s.Fate != order.Uncertain {
+			b.t.Fatalf("the first attempt is %+v", s.Outcome)
+		}
+		a.token = a.token.UsedAt(uint32(record.WriterOf("b-2")), 0, 1).UsedAt(uint32(record.WriterOf("a-2")), 0, 2)
+		verdict := func(ops []record.Op) record.Verdict {
+			b.Run(5 * time.Second)
+			s := a.answerTo(a.write("a-2", ops...))
+			if s.Fate != order.Saved {
+				b.t.Fatalf("it is %+v", s.Outcome)
+			}
+			return s.Results[0].Verdict()
+		}
+		if resent, next := verdict(put), verdict(record.Once(nil, []byte("next"), []record.Op{putOp(1)})); resent != record.Unknown || next != record.Ran {
+			b.t.Fatalf("in the split the resend gets verdict %d, and the next put %d", resent, next)
+		}
+		b.doAndSettle("{do: heal}")
+		if verdict(put) != record.Ran && verdict(put) != record.Ran {
+			b.t.Fatal("it is still in doubt after the heal")
+		}
+		b.Run(time.Second)
+		b.expectShares("16")
+	})
+}
+
 func TestAPutThatRanTwiceIsUndoneAsFarAsItsStockAllows(t *testing.T) {
 	withStock(t, func(b bench) {
 		b.doAndSettle(splitOffB)

@@ -7,6 +7,7 @@ import (
 
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/island/order"
 	"atoll/internal/island/retry"
 )
 
@@ -85,6 +86,7 @@ func (c *conn) answerOnce(k *call, ops []record.Op, results []record.Result) {
 	case record.TooMany:
 		c.fail(k, "TRYAGAIN the island can remember "+phrase.NoMoreIDs+" until older ones expire")
 	default:
+		c.taken = order.DoubtedPuts(c.taken, k.flight.request.Ops[0].Turn, ops)
 		c.fail(k, "UNCERTAIN "+string(k.args[1])+" an earlier attempt may yet take effect")
 	}
 }

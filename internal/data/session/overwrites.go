@@ -38,6 +38,12 @@ func (o Overwrites) Nameless() int64 { return o.Of(nameless) }
 // WithNameless raises that floor.
 func (o Overwrites) WithNameless(floor int64) Overwrites { return o.With(nameless, floor) }
 
+// Attempted names an ID, by its key, whose attempt is in doubt and below a floor. Another island can then tell its resend from a first attempt.
+func (t Token) Attempted(id []byte, floor int64) Token {
+	t.addOverwrites(Overwrites(nil).With(id, floor)...)
+	return t
+}
+
 // Overwrote follows Doubt or Lost, if the writes may have replaced what some keys held.
 func (t Token) Overwrote(keys ...[]byte) Token {
 	for _, key := range keys {

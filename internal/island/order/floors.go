@@ -179,5 +179,19 @@ func Doubted(token session.Token, turn session.Turn, ops []record.Op) session.To
 			token = token.Created(op.Key)
 		}
 	}
+	return DoubtedPuts(token, turn, ops)
+}
+
+// DoubtedPuts is the part of Doubted that names the IDs of puts; see doubtPut.
+func DoubtedPuts(token session.Token, turn session.Turn, ops []record.Op) session.Token {
+	var id []byte
+	guarded := 0
+	for i := range ops {
+		if guarded--; ops[i].Kind == record.Guard {
+			id, guarded = ops[i].Key, int(ops[i].Delta)
+		} else if guarded >= 0 && ops[i].Kind == record.Supply {
+			token = token.Attempted(id, turn.Next(id))
+		}
+	}
 	return token
 }

@@ -80,6 +80,9 @@ func verdict(v record.Verdict) record.Result { return record.Result{Number: int6
 // With no steps, it only takes note of doubts. It reports false if they or their results are too large.
 func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	notes := s.learn(g.op)
+	if len(notes) == 0 {
+		notes = s.doubtPut(g.op.Key, steps)
+	}
 	at := len(s.results)
 	s.results = append(s.results, record.Result{})
 	v := record.Unknown
@@ -199,6 +202,15 @@ func (s *sequencer) learn(g record.Op) []record.Note {
 		}
 	}
 	return notes
+}
+
+// doubtPut orders a doubt of an ID that is new here, if it adds to a stock and its session has sent it before. A merge
+// takes back any other second run, but both islands may have given out a put's units by then.
+func (s *sequencer) doubtPut(key []byte, steps []step) []record.Note {
+	if !s.turns.turn.AttemptedElsewhere(key) || !slices.ContainsFunc(steps, func(st step) bool { return st.op.Kind == record.Supply }) {
+		return nil
+	}
+	return []record.Note{s.note(key, record.Note{Fact: record.Doubt, Time: s.stamp, Epoch: uint64(s.tag), Relayed: true})}
 }
 
 // admit judges an ID that has not run in this island.

@@ -65,7 +65,7 @@ The model's explorer, on the real sequencer and store, found all but the first t
 ## What is left
 
 - **A write that sets a member still replaces its tomb.** If that value expires, another side's edit from before the removal shows, as any running loser does.
-- **The explorer still differs** in 4 of 20,000 new histories: seeds 103417, 105221, 203267 and 205619. Each lists a value that never lost, after a cut merge, and in the third the model does so itself. None has been traced. Two more showed a conflict leaving the list, and are fixed (`TestAnArchivedMemberOfALifeThatWasOverrunStaysListed`, `TestAConflictFromBeforeADelIsListedWhereItsWinnerHadExpired`). A million histories have not been run, and would probably find more.
+- **The explorer differed** in 4 of 20,000 new histories, each by [a needless conflict after a cut](../bugs/needless-conflicts-after-a-cut.md), which is fixed. Two more showed a conflict leaving the list, and are fixed (`TestAnArchivedMemberOfALifeThatWasOverrunStaysListed`, `TestAConflictFromBeforeADelIsListedWhereItsWinnerHadExpired`). A million histories have not been run, and would probably find more.
 - **A thin link has less room.** `TestASiteThatRejoinsOverAThinLinkRunsEveryCommandOnItsOwnCollections` found its link full on 1 of 8 seeds, and on none in release 0.5.0. The larger heads may be the cause.
 
 ## Cost

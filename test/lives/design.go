@@ -150,6 +150,9 @@ func (k *island) ended(c *sib, lives set) bool {
 		!bug["no-token"] && !slices.ContainsFunc(k.head.sibs, func(s *sib) bool { return s.kind == token && s.lives == lives }))
 }
 
+// lacks reports whether the island's rows may be older than those that a removal took.
+func (k *island) lacks(r removal) bool { return !k.held.covers(r.held) }
+
 // A view is what apps get. It is a pure function of the state and the time.
 type view struct {
 	typ, deadline int
@@ -184,7 +187,9 @@ func (k *island) look(now int) (v detail) {
 							removed[d] = append(removed[d], s)
 						}
 					}
-					v.done[r] = append(v.done[r], s)
+					if !slices.ContainsFunc(by, k.lacks) {
+						v.done[r] = append(v.done[r], s)
+					}
 				} else if runs && !beaten {
 					v.rivals[r] = append(v.rivals[r], s)
 				} else if runs || c.wrote >= c.deadline() {
@@ -195,6 +200,9 @@ func (k *island) look(now int) (v detail) {
 			}
 		}
 		for by := range removed { // what had lost before a DEL stays a conflict
+			if k.lacks(by) && !bug["old-row-under-a-removal"] {
+				continue
+			}
 			_, lost := settle(append(removed[by], where(row.sibs, func(s *sib) bool { return s.kind == tomb && by.held.has(s.dot) })...))
 			v.lost[r] = append(v.lost[r], lost...)
 		}

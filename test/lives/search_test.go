@@ -120,7 +120,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a long search")
 	}
-	for _, name := range []string{"no-token", "del-names-the-head", "new-life-replaces-old", "any-own-tally", "del-spares-rows-ahead", "told-is-not-passed-on", "drop-at-once", "no-blank-base", "blank-beats-all"} {
+	for _, name := range []string{"no-token", "del-names-the-head", "new-life-replaces-old", "any-own-tally", "del-spares-rows-ahead", "told-is-not-passed-on", "drop-at-once", "old-row-under-a-removal", "no-blank-base", "blank-beats-all"} {
 		bug[name] = true
 		caught := slices.ContainsFunc(written, func(h writtenHistory) bool { return h.islands < 5 && h.fault() != "" })
 		for seed := 0; seed < 20_000 && !caught; seed++ {

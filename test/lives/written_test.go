@@ -26,6 +26,7 @@ var written = []writtenHistory{
 	{"After a split has cut: DEL", "3", 3, "a:put/R/0=1 all b:put/R/0=2 b:put/S/0=3 a<b/R a:del/0/0 b:expire/0/150", "S=3 |"},
 	{"After a split has cut: a read, then DEL", "3", 3, "b:put/R/0=2 b:put/S/0=3 a<b/R c<a a:del/0/0 b:rem/S/0", "|"},
 	{"After a split has cut: expiry", "13", 3, "a:put/R/50=1 all b:put/S/0=3 a<b/R b:expire/0/0 tick", "R=1 S=3 |"},
+	{"After a split has cut: an old row under a DEL", "13", 3, "c:put/R/0=1 a<c c:put/R/0=2 b:put/R/0=4 c<b c:del/0/0 b<c/S b<a", "| 2"},
 	{"Refusal: once emptied", "3", 3, "b:put/R/0=2 b:put/S/0=3 a<b/R a:rem/R/0 a:put/1/0=9", "1=9 | 3"},
 	{"If three islands: overdue", "13", 3, "a:put/R/50=1 all a:add/S/0=2 b:add/S/0=4 c:expire/0/0 tick", "R=1 S=6 |"},
 	{"If three islands: two new collections", "13", 3, "a:put/R/50=1 b:add/S/50=2 c:add/S/0=4 tick", "S=4 |"},

@@ -37,7 +37,8 @@ type Head struct {
 
 	facts
 	past   frontier.Frontier
-	tokens []frontier.Dot // the births of the hashes that have one
+	unheld frontier.Frontier // see Lacking
+	tokens []frontier.Dot    // the births of the hashes that have one
 	event  Event
 	pinned bool // any life is
 	hollow bool // see MayBeHollow
@@ -243,10 +244,10 @@ func (h *Head) longest() (longest timer) {
 	return longest
 }
 
-// Due is the soonest deadline that a host must log, or 0. A life that has a notice, and can show nothing, needs no end unless it is written again.
+// Due is the soonest deadline that a host must log, or 0. A life that has a notice needs no end if removals have taken all its cells, unless it is written again.
 func (h *Head) Due() (due int64) {
 	for i := range h.lives {
-		if l := &h.lives[i]; l.runs() && l.timer.deadline != 0 && (l.mayShow || !l.noticed()) && (due == 0 || l.timer.deadline < due) {
+		if l := &h.lives[i]; l.runs() && l.timer.deadline != 0 && (l.mayShow || !l.noticed() || !h.isTaken(l)) && (due == 0 || l.timer.deadline < due) {
 			due = l.timer.deadline
 		}
 	}

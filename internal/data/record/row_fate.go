@@ -187,12 +187,8 @@ func (h *Head) HasDeleted(row State) bool {
 // Lost lists the hidden writes of a row that belong in its history: those that are beaten
 // or overrun, and those that were conflicts already when their life was deleted. A store keeps those that an end takes off this list.
 func (h *Head) Lost(t Type, row State) (lost []Sibling) {
-	for i := 0; len(row.siblings) > 1 && i < len(h.removals); i++ {
-		r := &h.removals[i]
-		lost = append(lost, lostUnder(t, row, r.held, func(a *Sibling) bool { return h.firstTakes(r, a) })...)
-	}
 	if len(row.siblings) > 1 {
-		lost = append(lost, h.lostAmongOld(t, row)...)
+		lost = append(h.lostToRemovals(t, row, true), h.lostAmongOld(t, row)...)
 	}
 	isLost := func(a *Sibling) bool { return h.fateOf(a) == beaten || h.fateOf(a) == overrun }
 	for i := range row.siblings {
@@ -209,6 +205,35 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	}
 	slices.SortFunc(lost, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
 	return slices.CompactFunc(lost, func(a, b Sibling) bool { return a.Dot == b.Dot })
+}
+
+// Lacking is h for a copy that is without some of its records. A row there may be older than the one
+// that a removal took, so its cells may never have met. Until those records come, they are neither conflicts nor done with.
+func (h *Head) Lacking(records frontier.Frontier) *Head {
+	if len(records) == 0 {
+		return h
+	}
+	next := *h
+	next.unheld = records
+	return &next
+}
+
+// HasRemovals is false if Lacking can change nothing.
+func (h *Head) HasRemovals() bool { return len(h.removals) > 0 }
+
+// Undecided reports whether only the records that h is Lacking can tell whether a row has such conflicts.
+func (h *Head) Undecided(t Type, row State) bool {
+	return len(h.unheld) > 0 && len(row.siblings) > 1 && len(h.lostToRemovals(t, row, false)) > 0
+}
+
+// lostToRemovals goes by the removals whose records are held, or by the others.
+func (h *Head) lostToRemovals(t Type, row State, held bool) (lost []Sibling) {
+	for i := range h.removals {
+		if r := &h.removals[i]; held == (len(h.unheld) == 0 || len(r.held.Intersect(h.unheld)) == 0) {
+			lost = append(lost, lostUnder(t, row, r.held, func(a *Sibling) bool { return h.firstTakes(r, a) })...)
+		}
+	}
+	return lost
 }
 
 // LostToRival is for one of those, and false if it has lost only by what the head says.

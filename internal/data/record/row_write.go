@@ -91,8 +91,9 @@ const smallCell = 128
 
 // tidied gives the siblings of a row that are not done with, and those of its conflicts that are no rivals.
 func (h *Head) tidied(t Type, row State, w Write) (kept, hidden []Sibling) {
+	undecided := h.Undecided(t, row)
 	for i := range row.siblings {
-		if f := h.fateOf(&row.siblings[i]); !f.isDone() && f != spent {
+		if f := h.fateOf(&row.siblings[i]); !f.isDone() && f != spent || f == removed && undecided {
 			kept = append(kept, row.siblings[i])
 			kept[len(kept)-1].base.aged = false
 		}

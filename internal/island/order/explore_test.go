@@ -106,6 +106,7 @@ func (x *islands) run(at, now int, steps ...step) {
 	if len(steps) > 0 {
 		x.stamp = modelEpoch + int64(now) - 2
 		x.sites[at].doSteps(steps)
+		x.sites[at].store.Holds(x.sites[at].held)
 	}
 }
 
@@ -216,6 +217,7 @@ func (x *islands) Cut(at, from, row, now int) {
 			parcel = append(parcel, record.Entry{Key: key, State: state.Clone()})
 		}
 	}
+	x.sites[at].store.Holds(x.sites[at].held)
 	x.sites[at].store.Join(parcel)
 	x.do(at, now, x.sites[at].store.Orphans(1<<20)...)
 }

@@ -166,7 +166,7 @@ func (s *sequencer) takeRowsAhead(st *step, head *record.Head, records frontier.
 	for name := range members.From("") {
 		rowKey := record.AppendRowKey(nil, head.Type, key, name)
 		if row := s.Latest(rowKey); head.HasRivalIn(row, records) {
-			next, hidden := head.Taken(head.Type, head.Unaged(head.Type, row, s.store.Horizon()), s.write(st.writer))
+			next, hidden := s.judging(key, head).Taken(head.Type, head.Unaged(head.Type, row, s.store.Horizon()), s.write(st.writer))
 			s.add(rowKey, next, hidden)
 		}
 		if s.builder.Size()-size > maxMovedBytes/2 {

@@ -197,7 +197,7 @@ func (s *sequencer) wholeRow(state record.State, hidden []record.Sibling) (recor
 		}
 		e := &o.edit
 		e.Room, e.Evicted, e.Follows = s.expiredRoom, 0, frontier.Dot{Origin: dot.Origin, Seq: max(s.firstDot.Seq-1, 1)}
-		next, lost := o.head.Rejoined(o.head.Unaged(o.kind, row.whole, s.store.Horizon()), state, e, &o.step.op, dot)
+		next, lost := s.judging(o.step.op.Key, &o.head).Rejoined(o.head.Unaged(o.kind, row.whole, s.store.Horizon()), state, e, &o.step.op, dot)
 		s.expiredRoom, s.ahead.evicted = e.Room, s.ahead.evicted+e.Evicted
 		return next, append(hidden, lost...)
 	case row.hides && state.Written():
@@ -211,10 +211,11 @@ func (s *sequencer) wholeRow(state record.State, hidden []record.Sibling) (recor
 // tidyRow archives what a row has lost, and removes the cells that are done with.
 func (s *sequencer) tidyRow(st *step, o *opened) record.Result {
 	row := o.head.Unaged(o.kind, s.state(st), s.store.Horizon())
-	if !s.mayTidy(st, o.step.op.Key, &o.head) && !o.head.HasDeleted(row) {
+	head := s.judging(o.step.op.Key, &o.head)
+	if !s.mayTidy(st, o.step.op.Key, head) && !head.HasDeleted(row) || head.Undecided(o.kind, row) {
 		return record.Result{Status: record.Skipped}
 	}
-	next, hidden := o.head.Tidy(o.kind, row, s.write(st.writer))
+	next, hidden := head.Tidy(o.kind, row, s.write(st.writer))
 	if !next.IsZero() || len(hidden) > 0 {
 		s.add(st.op.Key, next, hidden)
 	}

@@ -55,6 +55,15 @@ func (s *sequencer) unheld(key []byte, head *record.Head) frontier.Frontier {
 	return away
 }
 
+// judging is a head for a write that archives the conflicts of a row.
+func (s *sequencer) judging(key []byte, head *record.Head) *record.Head {
+	if !head.HasRemovals() {
+		return head
+	}
+	coming, away := s.lackedOf(key, head.Past())
+	return head.Lacking(coming.Union(away))
+}
+
 // holdsAll reports whether the host has all the records that a head names.
 func (s *sequencer) holdsAll(key []byte, head *record.Head) bool {
 	coming, _ := s.lacked(key, head)

@@ -25,7 +25,8 @@ type collections struct {
 	anyUntidy   atomic.Bool
 	awaitedRoll atomic.Bool                       // see AwaitsRoll
 	misstated   atomic.Int64                      // how many are
-	held        atomic.Pointer[frontier.Frontier] // by the store, at least, while any is
+	held        atomic.Pointer[frontier.Frontier] // by the store, at least; nil until it is told
+	applied     frontier.Range                    // the last batches, which held may lack
 	loose       btree.Set[string]                 // the streams that may have work for one; see streams.go
 	anyLoose    atomic.Bool
 	awaiting    awaiting
@@ -308,6 +309,23 @@ func (s *Store) headOver(row []byte) *record.Head {
 		return &m.head
 	}
 	return new(s.states.state(record.Owner(row)).Head())
+}
+
+// judging is a head for listing the conflicts of its rows.
+func (c *collections) judging(head *record.Head) *record.Head {
+	held := c.held.Load()
+	if held == nil || !head.HasRemovals() || head.Within(*held) {
+		return head
+	}
+	return head.Lacking(head.Past().Minus(*held).Minus(frontier.Frontier{c.applied}))
+}
+
+// noteApplied takes the records of each batch.
+func (c *collections) noteApplied(r frontier.Range) {
+	if r.Origin == c.applied.Origin && r.First == c.applied.Last+1 {
+		r.First = c.applied.First
+	}
+	c.applied = r
 }
 
 // shown is a state without what its head hides, if it is a row's.

@@ -105,9 +105,7 @@ func (s *Store) Floor() *record.Floor { return s.history.floors.get() }
 
 // Holds tells the store which records it has taken in whole. It must come before anyone else is told.
 func (s *Store) Holds(held frontier.Frontier) {
-	if c := &s.collections; c.misstated.Load() > 0 {
-		c.held.Store(new(held))
-	}
+	s.collections.held.Store(&held)
 	if f := &s.history.floors; f.behind.Load() {
 		s.mu.lock()
 		defer s.mu.unlock()

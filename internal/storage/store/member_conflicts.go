@@ -134,7 +134,7 @@ func (i *Inspection) underHead(row []byte, snapshot int) {
 	if snapshot >= 0 {
 		state = i.store.states.stateIn(snapshot, key)
 	}
-	head := state.Head()
+	head := i.store.collections.judging(new(state.Head()))
 	for _, loser := range head.Lost(t, head.Unaged(t, i.State, i.horizon)) {
 		orphans := &i.store.history.orphans
 		if i.holdsBack() && orphans.passing(loser.Dot) {

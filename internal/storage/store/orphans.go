@@ -104,6 +104,7 @@ func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 func (s *Store) catchHidden(key []byte, was, is *record.Head) {
 	t, _, _ := record.SplitRowKey(key)
 	row := s.states.state(key)
+	was, is = s.collections.judging(was), s.collections.judging(is)
 	e, shown := &record.Entry{Key: key, Hidden: is.Lost(t, row)}, is.Shown(t, row)
 	if row.Forked() {
 		rivals := was.Shown(t, was.Known(row)) // a cell that was ahead of its head may never show
@@ -119,7 +120,7 @@ func (s *Store) catchLost(e *record.Entry, before, after record.State) {
 		return
 	}
 	t, _, _ := record.SplitRowKey(e.Key)
-	head := s.headOver(e.Key)
+	head := s.collections.judging(s.headOver(e.Key))
 	lost := head.Lost(t, after)
 	s.keepLost(e, head, before, func(loser *record.Sibling) bool { return hasDot(lost, loser) })
 }

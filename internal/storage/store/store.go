@@ -117,6 +117,7 @@ func (s *Store) Apply(b record.Batch) {
 	defer s.mu.unlock()
 	var group [groupSize]record.Entry
 	n := 0
+	s.collections.noteApplied(b.Range)
 	b.Walk(&s.batches, func(e record.Entry) bool {
 		group[n] = e
 		s.recent.note(&group[n], b.Range, s.states.rows.len/2+keysPerRun)

@@ -40,6 +40,7 @@ func (s *Sibling) dismissed(dismissals []*Sibling) bool {
 	for _, d := range dismissals {
 		last := len(d.tallies) - 1
 		switch count := d.dismissedCount(); {
+		case d.base.branch == afterLapse && s.base.exists:
 		case last > 0 && d.tallies[0].origin != standInOrigin && !s.standsIn():
 			seen = mergeTallies(seen, d.tallies)
 		case last > 0 && s.base.dot.Origin == 0: // one of the two is foreign
@@ -60,7 +61,7 @@ func (s State) losers(archived []Sibling) []Sibling {
 	dismissals := map[baseID][]*Sibling{}
 	for i := range archived {
 		if a := &archived[i]; a.dismisses() {
-			dismissals[a.base.id()] = append(dismissals[a.base.id()], a)
+			dismissals[a.base.written()] = append(dismissals[a.base.written()], a)
 		}
 	}
 	winner := s.winner()
@@ -85,7 +86,38 @@ func (s State) losers(archived []Sibling) []Sibling {
 		hiddenSince := s.hasSeen(a.loss.dot) && (order > 0 || winner.lacksCountsOf(&a))
 		return a.dismisses() || order >= 0 && !hiddenSince
 	})
-	return slices.DeleteFunc(groupWithStandIns(all), func(g Sibling) bool { return g.dismissed(dismissals[g.base.id()]) })
+	branchAfterLapses(all)
+	return slices.DeleteFunc(groupWithStandIns(all), func(g Sibling) bool { return g.dismissed(dismissals[g.base.written()]) })
+}
+
+// afterLapse is the branch under which a count is listed, if it began after the Set under it had expired and that is listed too.
+const afterLapse = 1 << 48
+
+// branchAfterLapses keeps such counts from being added to that Set. If a renewal had brought the Set back, they do add up.
+func branchAfterLapses(losers []Sibling) {
+	if !slices.ContainsFunc(losers, func(a Sibling) bool { return a.base.exists && a.loss.cause == lapsed }) {
+		return
+	}
+	onlyLapsed := map[baseID]bool{}
+	for i := range losers {
+		if a := &losers[i]; a.base.exists {
+			soFar, met := onlyLapsed[a.base.id()]
+			onlyLapsed[a.base.id()] = a.loss.cause == lapsed && (soFar || !met)
+		}
+	}
+	for i := range losers {
+		if a := &losers[i]; !a.base.exists && a.base.branch == 0 && a.loss.cause != lapsed && !a.standsIn() && onlyLapsed[a.base.id()] {
+			a.base.branch = afterLapse
+		}
+	}
+}
+
+// written is the ID that a listed base has in its cell.
+func (a *base) written() baseID {
+	if a.branch == afterLapse {
+		return baseID{dot: a.dot}
+	}
+	return a.id()
 }
 
 func (s *Sibling) conflict() Conflict {

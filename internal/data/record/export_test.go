@@ -27,3 +27,6 @@ func (s State) BothWays() (short, full string) {
 	}
 	return describe(s.view()), describe(s.fullView())
 }
+
+// CountsOn is the start of the version of any loser that is on the base of the value of s.
+func (s State) CountsOn() string { return string(s.winner().base.appendPrefix(nil)) }

@@ -45,7 +45,7 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 	}
 	loser, dismissal, found := s.Dismiss(archived, string(op.Match), w)
 	switch next = s; {
-	case !found, op.Delta == noUndo && slices.ContainsFunc(archived, func(a Sibling) bool { return a.loss.cause == displaced && a.base.id() == dismissal.base.id() }):
+	case !found, op.Delta == noUndo && slices.ContainsFunc(archived, func(a Sibling) bool { return a.loss.cause == displaced && a.base.id() == dismissal.base.written() }):
 		return s, nil, Result{Status: Skipped}
 	case op.Cond == IfVersion && !s.atVersion(op.Value):
 		return s, nil, Result{Status: Outdated}

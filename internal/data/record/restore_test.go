@@ -19,7 +19,7 @@ func valuesOf(s record.State, archived []record.Sibling, timed bool) (values []s
 	}
 	for _, c := range s.Conflicts(archived) {
 		// A value that a clock leapt over may have come back. Its entry is then an earlier stage of the key's own counter.
-		if _, exists := s.Value(nil); !c.Deleted && !(timed && exists && baseOf(c.Version) == baseOf(s.Version())) {
+		if _, exists := s.Value(nil); !c.Deleted && !(timed && exists && baseOf(c.Version) == s.CountsOn()) {
 			values = append(values, text(c.Value, true))
 		}
 	}
@@ -66,4 +66,37 @@ func TestARestoreDropsOnlyTheValueThatItsCallerNames(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A clock leaps over a value's deadline, so that it is listed. The count that follows has the same base.
+func TestACountThatLosesIsNotAddedToTheValueThatHadLapsed(t *testing.T) {
+	for want, first := range map[string][]timedOp{
+		`"x" "1" "40"`: {{0, until(set("40"), minute(10))}},
+		`"x" "1" "42"`: {{0, until(set("40"), minute(10))}, {0, incr(2)}},
+	} {
+		h := newHost(1)
+		h.live(first, 0)
+		h.runTo(record.Clock{Now: minute(500), Setting: 1, Sure: minute(499)})
+		h.do(minute(500), incr(1))
+		resolve := func(h host, op record.Op) *host {
+			next, hidden, _ := h.state.Resolve(op, h.archived, record.Write{Dot: h.next, Stamp: minute(501)})
+			return &host{frontier.Dot{Origin: 1, Seq: h.next.Seq + 1}, next, slices.Concat(h.archived, hidden)}
+		}
+		if h = resolve(*h, record.ReplaceOp(nil, []byte("x"))); h.String() != want {
+			t.Fatalf("got %s, want %s", h, want)
+		}
+		listed, restored := h.state.Conflicts(h.archived), newHost(2)
+		for i, c := range listed {
+			left := resolve(*h, record.Op{Kind: record.Dismiss, Match: []byte(c.Version)})
+			if got := left.state.Conflicts(left.archived); len(got) != 1 || got[0].Version != listed[1-i].Version {
+				t.Errorf("dismissing %s of %s left %s", c.Value, h, left)
+			}
+			op, _ := record.AdoptOp(nil, c)
+			next, hidden, _ := restored.state.Adopt(op, restored.archived, record.Write{Dot: frontier.Dot{Origin: 2, Seq: uint64(i + 1)}})
+			restored.state, restored.archived = next, append(restored.archived, hidden...)
+		}
+		if got := restored.state.Conflicts(restored.archived); len(got) != 2 {
+			t.Errorf("a backup of %s gave %s", h, restored)
+		}
+	}
 }

@@ -73,6 +73,6 @@ At first each end or drop judged every row that had two cells. Now only rows wit
 ## Left
 
 - Each carried file, write-off and new folder holds one or two more lives of each busy key, until the absent node is back or written off. For a file that cannot be helped, since it may reach that node.
-- A node vouches wrongly if it meets a claimed node, and then, before it has reported that, is rolled back to a snapshot that is as late as anyone here had seen it, or crashes with a failed disk. If no other keeper had the absent node in its view, and the absent node renews the life, the counts that had expired here are lost. Waiting for a failed disk would keep the node out of its island.
+- A node vouches wrongly if it meets a claimed node, and is then rolled back to a snapshot that is as late as anyone here had seen it. That [looks like any crash](../bugs/a-visitors-lost-word.md).
 - A cache is heard without holding the notice. It can still carry an older state to another island, whose host then finds that overdue, unless its clock is behind.
 - If a record that a note of what was heard rests on is lost for good, such notes are of no more use. Lives then wait for their nodes to answer one host.

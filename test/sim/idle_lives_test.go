@@ -90,39 +90,99 @@ func TestACountOutlastsItsExpiryIfAVisitorHasTakenItToAnAbsentSite(t *testing.T)
 
 func countWithAVisitor(t *testing.T, sinceSnapshot time.Duration, then func(b bench, visitor *Machine)) {
 	unjudged(t, twoTrios, idle(), func(b bench) {
-		visitor, far := b.Machine("a-1"), b.Machine("b-0")
-		b.cutOffB()
-		for range 8 { // so that the visitor has vouched that it has not met b
-			b.limit("a-0")
+		visitor := b.countBeforeAVisit(sinceSnapshot)
+		if !b.visitB(visitor) {
+			b.t.Fatal("the count has not reached b")
 		}
-		visitor.oldDisk = visitor.Disk.Clone()
-		b.Run(sinceSnapshot)
-		b.add("a-0", "k", 1)
-		b.save("a-0", expireIn("k", 30*time.Second))
-		b.Run(100 * ms)
-		visitor.filesLag = 700 * ms
-		b.Do("{do: split, sides: [[a-0, a-2], [rest]]}")
-		for end := b.now + 10*time.Second; !far.Node.Store().State([]byte("k")).Written(); b.Run(ms) {
-			if b.now > end {
-				b.t.Fatal("the count has not reached b")
-			}
-		}
-		b.Kill(visitor, true)
-		visitor.filesLag = 0
-		b.cutOffB()
-		b.add("a-0", "k", 20)
 		then(b, visitor)
-		b.Run(5 * time.Second)
-		b.save("b-0", expireIn("k", time.Hour))
-		b.Run(25 * time.Second)
-		for range 10 { // any of these writes would drop the expired count
-			b.add("a-0", "k", 300)
-			b.limit("a-0")
-		}
-		b.Do("{do: heal}")
-		b.Run(10 * time.Second)
+		b.renewAtB()
 		b.expectAt("", "k", "3021")
 	})
+}
+
+// Its disk keeps its word that it has not met b.
+func TestACountOutlastsItsExpiryIfItsVisitorsDiskHasFailed(t *testing.T) {
+	t.Parallel()
+	for name, seen := range map[string]bool{"in sight of its island": true, "as it leaves": false} {
+		t.Run(name, func(t *testing.T) {
+			unjudged(t, twoTrios, idle(), func(b bench) {
+				visitor := b.countBeforeAVisit(0)
+				if b.BreakDisk(visitor, DiskFull, 12*time.Second); seen {
+					b.add("a-0", "other", 1)
+					b.Run(time.Second)
+				}
+				reached := b.visitB(visitor)
+				if seen && !reached {
+					b.t.Fatal("the count has not reached b")
+				}
+				visitor.Disk.SetCapacity(0)
+				visitor.Disk.FailWrites(false)
+				b.Start(visitor, scenario.DiskKept)
+				b.renewAtB()
+				b.expectAt("", "k", map[bool]string{true: "3021", false: "3000"}[reached])
+			})
+		})
+	}
+}
+
+// The folder is just as after a crash at the split; see journal/bugs/a-visitors-lost-word.md.
+func TestOpenASnapshotHidesAVisitToAnAbsentSite(t *testing.T) {
+	t.Parallel()
+	unjudged(t, twoTrios, idle(), func(b bench) {
+		visitor := b.countBeforeAVisit(0)
+		snapshot := visitor.Disk.Clone()
+		if !b.visitB(visitor) {
+			b.t.Fatal("the count has not reached b")
+		}
+		visitor.Disk = snapshot
+		b.Start(visitor, scenario.DiskKept)
+		b.renewAtB()
+		got := b.values(visitor, "k")
+		b.expectFailure(!slices.Equal(got, []string{"3021"}), "the count is %v", got)
+	})
+}
+
+// countBeforeAVisit begins a count of 30 s, of which b does not hear.
+func (b bench) countBeforeAVisit(sinceSnapshot time.Duration) (visitor *Machine) {
+	visitor = b.Machine("a-1")
+	b.cutOffB()
+	for range 8 { // so that the visitor has vouched that it has not met b
+		b.limit("a-0")
+	}
+	visitor.oldDisk = visitor.Disk.Clone()
+	b.Run(sinceSnapshot)
+	b.add("a-0", "k", 1)
+	b.save("a-0", expireIn("k", 30*time.Second))
+	b.Run(100 * ms)
+	return visitor
+}
+
+// visitB reports whether the visitor has passed the count on before it loses power. Its old island then goes on counting.
+func (b bench) visitB(visitor *Machine) (reached bool) {
+	visitor.filesLag = 700 * ms
+	b.Do("{do: split, sides: [[a-0, a-2], [rest]]}")
+	for end := b.now + 10*time.Second; !reached && b.now <= end; {
+		b.Run(ms)
+		reached = b.Machine("b-0").Node.Store().State([]byte("k")).Written()
+	}
+	b.Kill(visitor, true)
+	visitor.filesLag = 0
+	b.cutOffB()
+	b.add("a-0", "k", 20)
+	return reached
+}
+
+// renewAtB then lets the count expire at a, and heals.
+func (b bench) renewAtB() {
+	b.Run(5 * time.Second)
+	b.save("b-0", expireIn("k", time.Hour))
+	b.Run(25 * time.Second)
+	for range 10 { // any of these writes would drop the expired count
+		b.add("a-0", "k", 300)
+		b.limit("a-0")
+	}
+	b.Do("{do: heal}")
+	b.Run(10 * time.Second)
 }
 
 func TestAnExpiredCollectionGivesItsRoomBackWhileANodeIsAway(t *testing.T) {

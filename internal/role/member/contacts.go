@@ -8,6 +8,7 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/internal/island/reclaim"
+	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
 )
 
@@ -17,6 +18,9 @@ type contacts struct {
 	*reclaim.Contacts
 	droppedIn map[string]uint64 // the first version of the meta file that lacks each such node
 	waiting   []waitingLink
+
+	failed       []*view.Advert // the members whose disks may be stuck with such a word
+	failureKnown bool           // another node has this one among those
 
 	awaited     []string // see Node.awaited
 	awaitedAt   uint64   // the mesh's PeerChanges
@@ -54,11 +58,18 @@ func (n *Node) noteUnmet(before []string) {
 	}
 }
 
-// mayMeet does not wait for a broken disk, which would keep the node out of its island.
+// mayMeet waits for a failed disk only until another node knows of that failure.
 func (n *Node) mayMeet(peer string) bool {
 	_, saved := n.replica.MetaVersions()
 	_, unmet := slices.BinarySearch(n.meta.unmet, peer)
-	return !unmet && n.contacts.droppedIn[peer] <= saved || !n.replica.Healthy()
+	return !unmet && n.contacts.droppedIn[peer] <= saved || n.contacts.failureKnown
+}
+
+// noteFailureKnown finds out whether a neighbour has the advert which says that this node's disk has failed.
+func (n *Node) noteFailureKnown() {
+	hasAdverts := func(peer string) bool { return n.links.Unacked(peer, link.Control) == 0 }
+	c := &n.contacts
+	c.failureKnown = !n.mesh.View().Self.DiskOK && (c.failureKnown || slices.ContainsFunc(n.mesh.Neighbours(), hasAdverts))
 }
 
 // holdsLink is told of a new link, and reports whether that must wait.
@@ -119,7 +130,22 @@ func (n *Node) census() (here, away []string) {
 }
 
 // noteVisitors makes each keeper a witness of a meeting. The node that had the link may lose its disk before it reports.
+// One that leaves with a failed disk may meet anyone, and then start with its old word.
 func (n *Node) noteVisitors() {
+	c := &n.contacts
+	hasLeft := func(was *view.Advert) bool {
+		is := n.view.Member(was.ID)
+		return is == nil || is.Boot != was.Boot
+	}
+	if slices.ContainsFunc(c.failed, hasLeft) {
+		c.Doubt()
+	}
+	c.failed = c.failed[:0]
+	for _, member := range n.view.Members {
+		if !member.DiskOK {
+			c.failed = append(c.failed, member)
+		}
+	}
 	for _, id := range n.contacts.Unmet() {
 		if n.whole() && n.view.Member(id) != nil {
 			n.contacts.Meet(id)
@@ -136,6 +162,7 @@ func (n *Node) vouches(claimed []string) bool {
 
 func (n *Node) stepContacts(now time.Duration) {
 	c := &n.contacts
+	n.noteFailureKnown()
 	for {
 		i := slices.IndexFunc(c.waiting, func(l waitingLink) bool { return n.mayMeet(l.peer) })
 		if i < 0 {

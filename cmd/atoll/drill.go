@@ -22,7 +22,7 @@ func newDrillCommand() *cobra.Command {
 	var opts drill.Options
 	var reportFile, htmlFile string
 	var seed uint64
-	var types, full bool
+	var types, full, smallSites bool
 	var scale float64
 	cmd := &cobra.Command{
 		Use:   "drill [SCENARIO]",
@@ -42,12 +42,16 @@ SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. 
 				err = errors.New("give a scenario or --random, not both")
 			case full && !random:
 				err = errors.New("--full needs --random SEED")
+			case smallSites && (!random || full):
+				err = errors.New("--small-sites needs --random SEED, without --full")
 			case !full && cmd.Flags().Changed("scale"):
 				err = errors.New("--scale needs --full")
 			case !(scale >= scenario.LeastScale && scale <= 1):
 				err = fmt.Errorf("--scale must be from %v to 1", scenario.LeastScale)
 			case full:
 				sc = scenario.RandomFull(seed, scale)
+			case smallSites:
+				sc = scenario.SmallSites(seed, 0)
 			case random:
 				sc = scenario.Random(seed)
 			case len(args) > 0:
@@ -72,6 +76,9 @@ SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. 
 	// Give it, with new seeds, after a change to flow control or merges. See journal/decisions/a-family-of-drills.md.
 	cmd.Flags().BoolVar(&full, "full", false, "with --random: 400 nodes, 2 million keys and 30,000 writes a second")
 	cmd.Flags().Float64Var(&scale, "scale", 1, "with --full: this `fraction` of the nodes, keys and load")
+	// Tries fleets that nothing was tuned on. Off, since it needs about 16 cores.
+	// Give it, with new seeds, after a change to views, elections or freshness. See journal/decisions/small-sites.md.
+	cmd.Flags().BoolVar(&smallSites, "small-sites", false, "with --random: 30 to 50 small sites, most of which come and go")
 	// Checks every data type under any scenario's faults. Off, so that the figures stay comparable.
 	// Give it before a release. See journal/decisions/checks-that-can-fail.md.
 	cmd.Flags().BoolVar(&types, "types", false, "also use and check every data type")

@@ -185,7 +185,7 @@ func (m *Machine) boot() {
 		ID: m.ID, CopyOf: m.copyOf, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
 		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Release: cmp.Or(m.release, m.w.Release), FreesEagerly: m.w.FreesEagerly,
 	}, member.Env{
-		FS: m.Disk, Runner: runner{m, p}, Pacer: jobPacer{p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Scripts: server.NewScripts(), Log: slog.New(logHandler{m}),
+		FS: m.Disk, Runner: runner{m, p}, Pacer: jobPacer{p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Scripts: server.NewScripts(), Log: slog.New(logHandler{m}), Heard: m.noteMessage,
 		Send: func(to netip.AddrPort, packet []byte) {
 			if p.loop != nil && p.loop.passing {
 				p.loop.send(to, packet)
@@ -298,10 +298,9 @@ func (m *Machine) stepNode(p *process) (wait time.Duration, alive bool) {
 		m.Node, m.process = nil, nil
 		return 0, false
 	}
-	if m.w.Unjudged {
+	if m.noteWork(); m.w.Unjudged {
 		return wait, true
 	}
-	m.noteWork()
 	m.noteRole()
 	m.noteParting()
 	m.noteWordLost()

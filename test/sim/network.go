@@ -9,7 +9,7 @@ import (
 )
 
 // network carries packets as the drill's emulator would, and can also cut single
-// pairs of nodes. An address is 10.GENERATION.MEDIUM.0, with the node as its port.
+// pairs of nodes. An address is 10.GENERATION.MEDIUM.0 for the first 256 media, with the node as its port.
 type network struct {
 	w     *World
 	model *netmodel.Network
@@ -26,11 +26,12 @@ func newNetwork(w *World) *network {
 }
 
 func address(m *Machine, link int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, m.generation, byte(link - netmodel.LAN), 0}), uint16(m.index+1))
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, m.generation, byte(link - netmodel.LAN), byte((link - netmodel.LAN) >> 8)}), uint16(m.index+1))
 }
 
 func routeTo(from *Machine, to netip.AddrPort) netmodel.Route {
-	return netmodel.Route{From: from.index, To: int(to.Port()) - 1, Link: int(to.Addr().As4()[2]) + netmodel.LAN}
+	ip := to.Addr().As4()
+	return netmodel.Route{From: from.index, To: int(to.Port()) - 1, Link: int(ip[3])<<8 + int(ip[2]) + netmodel.LAN}
 }
 
 // media lists a node's LAN and the links of its site.

@@ -98,6 +98,8 @@ type World struct {
 	logins      logins
 	collections collections
 	streams     streams
+	traffic     crossings // nil unless it is counted
+	siteOf      map[string]int
 	untouched   map[string]bool // see checkGate
 	record      check.Run
 	detours     []time.Duration // see noteDetour

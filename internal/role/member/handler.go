@@ -66,6 +66,9 @@ func (n handler) Refused(now time.Duration, by netip.AddrPort, cause error) {
 }
 
 func (n handler) Message(now time.Duration, peer string, _ link.Class, msg []byte) {
+	if n.env.Heard != nil {
+		n.env.Heard(peer, msg)
+	}
 	if !n.contacts.holds(peer, msg) {
 		n.closeIfUnreadable(now, peer, n.dispatch(now, peer, msg))
 	}

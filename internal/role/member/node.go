@@ -76,6 +76,8 @@ type Env struct {
 	Log  *slog.Logger
 	// Scripts runs them while the node is the host.
 	Scripts order.Scripts
+	// Heard, which may be nil, is shown each message from a neighbour.
+	Heard func(peer string, msg []byte)
 }
 
 // A Node is one member of a mesh.

@@ -6,7 +6,6 @@ Each was seen on release 0.6.0's code, and none has a test that is expected to f
 
 | Lead | To repeat it |
 |---|---|
-| Two keepers of an island list different conflicts after a cut and a restart, on 2 of 600 keys | `test/cases/explore BINARY --seed 21 --faults cut kill` |
 | A string's version falls when the head beside it is freed | [Lives](../decisions/lives.md), under what is left |
 | A follower got a connection's later entry before ten earlier ones | Split, kill the far site's keepers, heal, and add as they restart. It came once in 12 tries |
 | In 3 of 12,000 histories with expiry, a reader gets nil for older entries | [Stream readers](../decisions/stream-readers.md) |

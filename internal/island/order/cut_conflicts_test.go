@@ -41,3 +41,20 @@ func TestAnOldRowUnderANewDelIsJudgedOnlyOnceTheDelsRecordsHaveCome(t *testing.T
 		}
 	}
 }
+
+// The other site's value comes ahead of its record, and that site then replaces it.
+func TestAConflictThatCameAheadOfACutMergeStaysListed(t *testing.T) {
+	const a, b = 0, 1
+	for _, row := range []int{0, scoreRow} {
+		x := newIslands(2)
+		x.Put(b, row, 1, 10, 0)
+		x.Put(a, row, 2, 11, 0)
+		x.Read(a, 13)
+		x.Cut(a, b, row, 14)
+		early := x.Read(a, 16).Conflicts
+		x.Put(b, row, 4, 17, 0)
+		if x.Merge(a, b, 19); early != 1 || x.Read(a, 20).Conflicts != 1+2 {
+			t.Errorf("row %d: it lists %d in the cut, and %d after the heal", row, early, x.Read(a, 20).Conflicts)
+		}
+	}
+}

@@ -17,14 +17,16 @@ import (
 // Values that only pass by in a merge, as one write follows another, are not orphans unless someone has read them.
 type orphans struct {
 	merged frontier.Frontier    // a loser within this is not passing by
-	recent [3]frontier.Frontier // what the store had at the last calls of Review, the oldest first
+	ahead  frontier.Frontier    // the part of that whose records the store lacks: a cut merge has brought only some of their states
+	recent [3]frontier.Frontier // what the store and its states had seen at the last calls of Review, the oldest first
 	review int                  // counts those calls
 
 	mu     sync.Mutex           // for listed, under the store's read lock
 	listed map[frontier.Dot]int // losers to keep that merged may not show, each with the review in which that was noted
 
-	// byHead has the cells that a new head has made losers, though merged has their rivals. The rest of its merge may replace them. Each has its review too.
-	byHead map[frontier.Dot]int
+	// fresh has the losers that are new though merged has them: a head has made them, or they are of the records ahead.
+	// The rest of their merge may replace them. Each has its review too.
+	fresh map[frontier.Dot]int
 
 	byKey map[string][]record.Sibling
 	keys  []string // oldest first; some may have left byKey
@@ -45,19 +47,19 @@ type orphan struct {
 
 // lasts reports whether a loser is not passing by.
 func (t *orphans) lasts(loser *record.Sibling) bool {
-	return loser.LostWithin(t.merged) && t.byHead[loser.Dot] == 0
+	return loser.LostWithin(t.merged) && t.fresh[loser.Dot] == 0
 }
 
-// noteNewLosers is told of a row's losers under its last head, and under the next.
+// noteNewLosers is told of a key's losers before a change, and after it.
 func (t *orphans) noteNewLosers(before, after []record.Sibling) {
 	for i := range after {
 		if t.review == 0 || hasDot(before, &after[i]) {
 			continue
 		}
-		if t.byHead == nil {
-			t.byHead = map[frontier.Dot]int{}
+		if t.fresh == nil {
+			t.fresh = map[frontier.Dot]int{}
 		}
-		t.byHead[after[i].Dot] = t.review + 1
+		t.fresh[after[i].Dot] = t.review + 1
 	}
 }
 
@@ -112,6 +114,28 @@ func (s *Store) catchHidden(key []byte, was, is *record.Head) {
 		s.history.orphans.noteNewLosers(append(rivals.Losing(), was.Lost(t, row)...), append(shown.Losing(), e.Hidden...))
 	}
 	s.keepLost(e, was, row, func(loser *record.Sibling) bool { return shown.HasSibling(loser.Dot) })
+}
+
+// fillsCut reports whether a state has a write of the records ahead.
+func (t *orphans) fillsCut(s record.State) bool {
+	if len(t.ahead) > 0 {
+		for dot := range s.Writes {
+			if t.ahead.Has(dot) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// losersOf is those of any key, whether or not its head hides them.
+func (s *Store) losersOf(key []byte, state record.State) []record.Sibling {
+	losers := s.shown(key, state).Losing()
+	if record.IsRow(key) {
+		t, _, _ := record.SplitRowKey(key)
+		losers = append(losers, s.headOver(key).Lost(t, state)...)
+	}
+	return losers
 }
 
 // catchLost is catchOrphans for the losers of a row that its head hides.
@@ -235,18 +259,19 @@ func (s *Store) Review(seen frontier.Frontier, caughtUp bool) {
 	s.mu.lock()
 	defer s.mu.unlock()
 	t := &s.history.orphans
+	known := seen.Union(record.PastOf(s.states.past.last))
 	if t.review == 0 { // a store from a disk may have listed any loser in its last run
-		t.merged, t.recent = seen, [3]frontier.Frontier{seen, seen, seen}
+		t.merged, t.recent = known, [3]frontier.Frontier{known, known, known}
 	}
 	if t.review++; caughtUp {
 		t.merged = t.recent[0]
 		isOld := func(_ frontier.Dot, review int) bool { return review <= t.review-len(t.recent) }
 		maps.DeleteFunc(t.listed, isOld)
-		maps.DeleteFunc(t.byHead, isOld)
+		maps.DeleteFunc(t.fresh, isOld)
 	}
 	t.forked.Store(len(s.states.suspects) > 0)
 	copy(t.recent[:], t.recent[1:])
-	t.recent[len(t.recent)-1] = seen
+	t.recent[len(t.recent)-1], t.ahead = known, t.merged.Minus(seen)
 }
 
 // HasForked reports whether any key had had a loser by the last Review. It takes no lock.

@@ -30,7 +30,7 @@ func (s *Store) Await(named, coming frontier.Frontier, own frontier.Origin) {
 // passing reports whether a loser is new, and the rest of its log is on its way or unheard of.
 func (t *orphans) passing(loser frontier.Dot) bool {
 	n := t.news.Load()
-	if n == nil || t.merged.Has(loser) {
+	if n == nil || t.merged.Has(loser) && (t.fresh[loser] == 0 || !t.ahead.Has(loser)) {
 		return false
 	}
 	t.mu.Lock()

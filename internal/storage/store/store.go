@@ -147,10 +147,18 @@ func (s *Store) joinLocked(group []record.Entry) {
 	s.states.prefetch(hashes[:len(group)], true)
 	for i := range group {
 		e := &group[i]
+		var losing []record.Sibling
+		fillsCut := s.history.orphans.fillsCut(e.State)
+		if fillsCut {
+			losing = s.losersOf(e.Key, s.states.state(e.Key))
+		}
 		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, s.mayHideLoser(e.Key), func(before, after record.State) {
 			s.history.catchOrphans(e, s.shown(e.Key, before), after)
 			s.catchLost(e, before, after)
 		})
+		if fillsCut {
+			s.history.orphans.noteNewLosers(losing, s.losersOf(e.Key, s.states.state(e.Key)))
+		}
 		for _, loser := range outlived {
 			s.history.orphans.catch(e.Key, loser)
 			s.states.suspect(hashes[i], e.Key)

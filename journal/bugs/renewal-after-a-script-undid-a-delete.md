@@ -23,3 +23,20 @@ A trial left the session's former nodes out of the pin, so that only its own nam
 ## Pins name their write
 
 Since [lives](../decisions/lives.md#pins), a write through the session's node loses only if neither it nor the write in doubt had a token. `TestARenewalAfterADoubtUndoesNoOtherAppsWriteThroughItsNode` failed in all six stories before.
+
+## Every connection signs
+
+That left two apps with no token on one node: their writes were the same to a pin.
+
+| Option | Verdict |
+|---|---|
+| No pin on such writes | The session's own write in doubt undoes its renewal, in 592 pairs. |
+| Pin only the stamps that the write in doubt can have | That is 1.8 s, in which another app can write. The node could sign just those writes, but that signs every hot key, and a pin needs a second time. On paper. |
+| Sign with 16 bits | One pair of connections in 65,000 is confused, and a claim could then count on another app's `SET`. On paper. |
+| Sign every write, with the ID that the connection's first token will have | Chosen. |
+
+It deletes the pin on nameless writes, and the floor for them in each token. An author now takes 4 bytes, where it took 6.
+
+**Tests.** The open test became a story of `TestARenewalAfterADoubtUndoesNoOtherAppsWriteThroughItsNode`. `TestAConnectionWithNoTokenSignsAsItsSessionWill` has the node's half.
+
+**Cost.** A connection with no token sends 4 bytes more in each request, and each value that it sets has 4 more in the feed and the store. With 100,000 values of 100 bytes, the store grew by 0.8%. Values of the Go client are 2 bytes smaller.

@@ -18,6 +18,7 @@ import (
 // memory is what a connection remembers between commands.
 type memory struct {
 	taken    session.Token     // the tokens that it took on, and its own ID and floor
+	firstID  uint64            // the ID that a token would get, if it has none yet
 	brought  frontier.Frontier // what this node must hold for them
 	seen     frontier.Frontier // covers all that this node has shown it
 	ceiling  int64             // of its writes, once it has asked for one
@@ -84,6 +85,9 @@ func (c *conn) turn(ops []record.Op) session.Turn {
 		fallthrough
 	default:
 		turn.Joined, turn.Shared = c.joined, c.now < c.sharedUntil
+	}
+	if turn.Session == 0 { // it may yet take a token and move, and must then know these writes from other apps'
+		turn.Author = uint32(record.AuthorOf(c.sessionID(), c.server.cfg.Node))
 	}
 	return turn
 }
@@ -192,12 +196,12 @@ func (s *Server) ceilingAt(now time.Duration) int64 {
 	return s.backend.MeshTime(now) + session.Turn{Life: s.hold.Milliseconds()}.Span()
 }
 
-// sessionID makes the session's ID when a token first needs it.
+// sessionID is the one that the connection's token has, or will have.
 func (c *conn) sessionID() uint64 {
-	if c.taken.ID == 0 {
-		c.taken.ID = session.NewID(rand.Uint64())
+	if c.firstID == 0 {
+		c.firstID = session.NewID(rand.Uint64())
 	}
-	return c.taken.ID
+	return cmp.Or(c.taken.ID, c.firstID)
 }
 
 func (c *conn) lastReceipt([][]byte) {

@@ -12,6 +12,7 @@ import (
 	"atoll/internal/data/refusal"
 	"atoll/internal/data/secret"
 	"atoll/internal/data/session"
+	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 )
 
@@ -190,6 +191,20 @@ func TestALargeWriteIsDatedByItsLastReplyToo(t *testing.T) {
 	first := f.refuseAsLate(c, write)
 	if second := f.refuseAsLate(c, write); second.Since <= first.Since {
 		t.Errorf("%+v follows %+v", second, first)
+	}
+}
+
+func TestAConnectionWithNoTokenSignsAsItsSessionWill(t *testing.T) {
+	const node = 7
+	f := start(t, Config{Node: node})
+	f.stall()
+	c, other := f.dial(), f.dial()
+	signed, others := f.refuseAsLate(c, "SET k 1"), f.refuseAsLate(other, "SET k 2")
+	c.send("ATOLL.SESSION")
+	token, _, err := session.Parse([]byte(c.reply()))
+	sent := session.ReadTurn(wire.NewReader(session.Turn{At: 1, Author: signed.Author}.Append(nil)))
+	if err != nil || record.Author(sent.Author) != record.AuthorOf(token.ID, node) || sent.Shared || others.Author == signed.Author {
+		t.Errorf("its write has %+v and another's %+v, and its token is %+v (%v)", sent, others, token, err)
 	}
 }
 

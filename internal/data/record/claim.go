@@ -19,7 +19,7 @@ import (
 // As with floors, no base below a claim's floor has those increments, and a version never falls:
 // a write that replaces a claim keeps it, has a base at or above its floor, or knows that no such SET is left.
 
-// An Author is a short hash of a session and the node that it wrote through, or 0 for a connection with no token.
+// An Author is a short hash of a session and the node that it wrote through, or 0 for a node's own write.
 // Its upper half is 0 if it is from a disk format before 7.
 type Author uint32
 
@@ -226,20 +226,9 @@ func (c *Coder) readShares(r *wire.Reader, into *Sibling) {
 	}
 }
 
-// append is for the author of a base, which is not 0. So a wide one starts with that.
-func (a Author) append(b []byte) []byte {
-	if a != a.Narrow() {
-		b = (a >> 16).appendHalf(append(b, 0, 0))
-	}
-	return a.appendHalf(b)
-}
+func (a Author) append(b []byte) []byte { return a.appendHalf((a >> 16).appendHalf(b)) }
 
-func readAuthor(r *wire.Reader) Author {
-	if narrow := readHalf(r); narrow != 0 {
-		return narrow
-	}
-	return readHalf(r)<<16 | readHalf(r)
-}
+func readAuthor(r *wire.Reader) Author { return readHalf(r)<<16 | readHalf(r) }
 
 func (a Author) appendHalf(b []byte) []byte { return append(b, byte(a), byte(a>>8)) }
 

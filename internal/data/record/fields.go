@@ -123,12 +123,7 @@ func (c *Coder) readStamp(r *wire.Reader) (stamp int64) {
 
 func (w Writer) append(b []byte) []byte { return binary.LittleEndian.AppendUint32(b, uint32(w)) }
 
-func readWriter(r *wire.Reader) Writer {
-	if b := r.Take(4); b != nil {
-		return Writer(binary.LittleEndian.Uint32(b))
-	}
-	return 0
-}
+func readWriter(r *wire.Reader) Writer { return Writer(r.Fixed32()) }
 
 func (c *Coder) appendWriter(b []byte, w Writer) []byte {
 	if c.Columns == nil {

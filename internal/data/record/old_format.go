@@ -184,7 +184,9 @@ func (c *Coder) readOldParts(r *wire.Reader, s *oldSibling) {
 		}
 	}
 	if m&oldAuthor != 0 {
-		s.base.author = readAuthor(r)
+		if s.base.author = readHalf(r); s.base.author == 0 { // a wide one follows
+			s.base.author = readAuthor(r)
+		}
 	}
 	if m&oldShares != 0 {
 		c.readShares(r, &s.Sibling)

@@ -22,7 +22,7 @@ type mask = uint64
 const (
 	tieForms      mask = 3         // these two bits are a number; see tie.go
 	hasLife       mask = 2 << iota // see life.go
-	hasAuthor                      // 2 bytes, or 6
+	hasAuthor                      // 4 bytes
 	hasType                        // 1 byte
 	hasMembership                  // see head_coding.go
 	hasSaw                         // a list of dots

@@ -37,15 +37,12 @@ func comparePins(a, b pin) int {
 	return cmp.Or(compareClaims(a.Claim, b.Claim), cmp.Compare(a.kind, b.kind))
 }
 
-// Nameless is the Author of a pin on a node's writes that came with no token. With no Author, it is on all of the node's writes.
-const Nameless = parked
-
-// covers reports whether a write may be the one in doubt.
+// covers reports whether a write may be the one in doubt. With no Author, that is any of the node's.
 func (c Claim) covers(by signer) bool {
 	switch {
 	case by.stamp == 0 || by.stamp >= c.Floor:
 		return false
-	case c.Author == 0, c.Author == Nameless && by.author == 0:
+	case c.Author == 0:
 		return c.Node == by.node
 	}
 	return c.Author.is(by.author)

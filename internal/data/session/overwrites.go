@@ -29,15 +29,6 @@ func (t *Token) addOverwrites(more ...KeyFloor) {
 	t.Overwrites = Overwrites(kept)
 }
 
-// nameless is no key. Its floor is above the session's writes in doubt that it sent before it had a token.
-var nameless = []byte("ÿnameless")
-
-// Nameless is that floor, or 0. Only their node tells such writes from those of other apps.
-func (o Overwrites) Nameless() int64 { return o.Of(nameless) }
-
-// WithNameless raises that floor.
-func (o Overwrites) WithNameless(floor int64) Overwrites { return o.With(nameless, floor) }
-
 // Attempted names an ID, by its key, whose attempt is in doubt and below a floor. Another island can then tell its resend from a first attempt.
 func (t Token) Attempted(id []byte, floor int64) Token {
 	t.addOverwrites(Overwrites(nil).With(id, floor)...)

@@ -45,9 +45,6 @@ func (t Token) Doubt(turn Turn, key []byte) Token {
 	if turn.None() {
 		return t
 	}
-	if turn.Session == 0 {
-		t.addOverwrites(Overwrites(nil).WithNameless(turn.Next(key))...)
-	}
 	return t.raise(KeyFloor{hashOf(key), turn.Next(key)})
 }
 

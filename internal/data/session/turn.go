@@ -20,6 +20,7 @@ const MaxLife = time.Minute
 // the host also refuses one from a connection that the session has since left.
 type Turn struct {
 	Session uint64 // 0 for a connection with no token, which cannot move
+	Author  uint32 // with no Session: the record.Author that its writes would have with its first token
 	Floor   int64  // the least stamp of its writes
 	Keys    Floors // the same for single keys
 	Ceiling int64  // the greatest, unless the floor is above it
@@ -88,7 +89,7 @@ func (t *Turn) RaiseTo(given Turn) {
 	t.Overwrites, t.Left = given.Overwrites, given.Left
 }
 
-// What follows a turn's time and life. A calm write on a plain connection has none of them.
+// What follows a turn's time and life. A calm write on a plain connection has only its author.
 const (
 	hasSession = 1 << iota
 	hasFloor
@@ -100,6 +101,8 @@ const (
 	hasKeys
 	hasLeft
 	lifeShift = iota
+
+	hasAuthor = isShared // with no session, which cannot be shared
 )
 
 // Append appends the encoding of t.
@@ -120,8 +123,10 @@ func (t Turn) Append(b []byte) []byte {
 	if t.Since != 0 {
 		head |= hasSince
 	}
-	if t.Shared {
+	if t.Session != 0 && t.Shared {
 		head |= isShared
+	} else if t.Session == 0 && t.Author != 0 {
+		head |= hasAuthor
 	}
 	if len(t.Overwrites) > 0 {
 		head |= hasOverwrites
@@ -134,6 +139,8 @@ func (t Turn) Append(b []byte) []byte {
 	}
 	if b = wire.AppendInt(wire.AppendUint(b, head), t.At); t.Session != 0 {
 		b = wire.AppendFixed(b, t.Session)
+	} else if t.Author != 0 {
+		b = wire.AppendFixed32(b, t.Author)
 	}
 	if t.Floor != 0 {
 		b = wire.AppendInt(b, t.Floor-t.At)
@@ -162,9 +169,11 @@ func (t Turn) Append(b []byte) []byte {
 // ReadTurn reads what Turn.Append wrote.
 func ReadTurn(r *wire.Reader) Turn {
 	head := r.Uint()
-	t := Turn{Life: int64(head >> lifeShift), At: r.Int(), Shared: head&isShared != 0}
+	t := Turn{Life: int64(head >> lifeShift), At: r.Int()}
 	if head&hasSession != 0 {
-		t.Session = r.Fixed()
+		t.Session, t.Shared = r.Fixed(), head&isShared != 0
+	} else if head&hasAuthor != 0 {
+		t.Author = r.Fixed32()
 	}
 	if head&hasFloor != 0 {
 		t.Floor = t.At + r.Int()

@@ -20,6 +20,9 @@ func AppendInt(b []byte, v int64) []byte { return binary.AppendVarint(b, v) }
 // AppendFixed appends v in eight bytes, which suits random IDs.
 func AppendFixed(b []byte, v uint64) []byte { return binary.LittleEndian.AppendUint64(b, v) }
 
+// AppendFixed32 is AppendFixed in four bytes.
+func AppendFixed32(b []byte, v uint32) []byte { return binary.LittleEndian.AppendUint32(b, v) }
+
 // AppendBool appends v as one byte.
 func AppendBool(b []byte, v bool) []byte {
 	if v {
@@ -161,6 +164,14 @@ func (r *Reader) Bool() bool { return r.Byte() != 0 }
 func (r *Reader) Fixed() uint64 {
 	if b := r.Take(8); b != nil {
 		return binary.LittleEndian.Uint64(b)
+	}
+	return 0
+}
+
+// Fixed32 reads what AppendFixed32 wrote.
+func (r *Reader) Fixed32() uint32 {
+	if b := r.Take(4); b != nil {
+		return binary.LittleEndian.Uint32(b)
 	}
 	return 0
 }

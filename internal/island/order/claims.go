@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"slices"
 
 	"atoll/internal/data/record"
@@ -12,7 +13,7 @@ func (s *sequencer) claim(st *step) {
 	if s.mayTurnUp == nil {
 		s.mayTurnUp = func(c record.Claim) bool { return s.Roll.MayTurnUp(c.Node, c.Floor) }
 	}
-	st.op.Author, st.op.Open, st.op.Gone = s.author(st.writer), s.mayTurnUp, s.Gone
+	st.op.Author, st.op.Open, st.op.Gone = cmp.Or(s.author(st.writer), record.Author(turn.Author)), s.mayTurnUp, s.Gone
 	if s.doubt(&st.op); st.op.Kind != record.Incr {
 		return
 	}
@@ -56,9 +57,6 @@ func (s *sequencer) doubt(op *record.Op) {
 	for _, move := range turn.Left {
 		node := record.Writer(move.Key)
 		op.Doubts = append(op.Doubts, record.Claim{Author: s.author(node), Node: node, Floor: floor})
-		if nameless := turn.Overwrites.Nameless(); nameless != 0 && move.Floor > nameless-turn.Life { // it was there then
-			op.Doubts = append(op.Doubts, record.Claim{Author: record.Nameless, Node: node, Floor: min(floor, nameless)})
-		}
 	}
 	op.Doubts = slices.DeleteFunc(op.Doubts, func(c record.Claim) bool { return !s.Roll.MayTurnUp(c.Node, c.Floor) })
 }

@@ -65,35 +65,22 @@ func TestACollectionsDeadlineHoldsOnlyForItsOwnSessionsUncertainValue(t *testing
 	}
 }
 
-// The other app writes through the node that the session has left, and one of the two has a token.
+// The other app writes through the node that the session has left. Either may have had no token.
 func TestARenewalAfterADoubtUndoesNoOtherAppsWriteThroughItsNode(t *testing.T) {
 	for _, c := range []struct{ start, second string }{{"SET k 40 EX 600", "EXPIRE k 900"}, {"HSET k a 1", "HSET k b 2"}} {
-		for otherSession, doubt := range map[uint64]doubt{0: byClient, 2: byToken, 3: byClient} {
+		for i := range 4 {
+			other, doubt := []session.Turn{beforeToken(2), {Session: 2}}[i%2], []doubt{byToken, byClient}[i/2]
 			got := newPairs(t, c.start).play("EVAL return(1) 1 k", c.second, doubt, func(p *pairs, saver order.Site, first []record.Op) order.Site {
 				near, logout := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first), opsOf(t, "DEL k")
-				logout[0].Turn = timed(session.Turn{Session: otherSession}, secondAt+300)
+				logout[0].Turn = timed(other, secondAt+300)
 				near.Run(secondAt+300, firstNode, logout)
 				return p.merge(saver, near)
 			})
 			if got.String() != "map[]" {
-				t.Errorf("%+v beside the DEL of session %d: got %v", c, otherSession, got)
+				t.Errorf("%+v in story %d: got %v", c, i, got)
 			}
 		}
 	}
-}
-
-// A connection with no token has no name, so the pin cannot tell that DEL from the script's. The session must have
-// moved: a node that has confirmed the DEL shows it to the renewal, and one that has not must let the renewal win.
-func TestOpenARenewalAfterAScriptBeatsAnotherAppsDeleteThroughItsNode(t *testing.T) {
-	got := newPairs(t, "SET k 40 EX 600").play("EVAL return(1) 1 k", "EXPIRE k 900", byToken, func(p *pairs, saver order.Site, first []record.Op) order.Site {
-		near := heldUp(p, order.NewSite(3, startAt, p.scripts, p.start), first)
-		near.Run(secondAt+300, firstNode, opsOf(t, "DEL k"))
-		return p.merge(saver, near)
-	})
-	if got.String() != "map[k:40 k ends:191]" {
-		t.Fatalf("got %v, which is not the expected failure", got)
-	}
-	t.Log("expected failure: the later DEL has lost")
 }
 
 func TestAFieldSetAfterADoubtLosesToAnotherAppsLaterDelete(t *testing.T) {

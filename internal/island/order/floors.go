@@ -156,9 +156,6 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.Overwrites.OfValue(op.Key))
 		}
 	}
-	if len(turn.Overwrites) > 0 && len(turn.Left) > 0 {
-		turn.Overwrites = turn.Overwrites.WithNameless(token.Overwrites.Nameless())
-	}
 	return turn
 }
 

@@ -11,7 +11,7 @@ import (
 
 // A pipeline has ended uncertain, with many keys.
 func byFullToken(_ string, first, second []record.Op) record.Writer {
-	first[0].Turn = timed(session.Turn{}, firstAt)
+	first[0].Turn = timed(beforeToken(1), firstAt)
 	token := order.Doubted(session.Token{ID: 1}, first[0].Turn, first).Join(fullToken)
 	second[0].Turn = timed(order.TurnOf(moved(token), second), secondAt)
 	return otherNode

@@ -45,10 +45,15 @@ type doubt func(command string, first, second []record.Op) record.Writer
 
 // timed is what a node makes of a session's part of a turn.
 func timed(given session.Turn, at int64) session.Turn {
-	turn := session.Turn{Session: given.Session, At: at, Life: life}
+	turn := session.Turn{Session: given.Session, Author: given.Author, At: at, Life: life}
 	turn.Ceiling = at + turn.Span()
 	turn.RaiseTo(given)
 	return turn
+}
+
+// beforeToken is the turn that the first node gives a connection whose token, if it takes one, will have some ID.
+func beforeToken(id uint64) session.Turn {
+	return session.Turn{Author: uint32(record.AuthorOf(id, firstNode))}
 }
 
 // The node has answered UNCERTAIN on another connection.
@@ -62,7 +67,7 @@ func byNode(_ string, first, second []record.Op) record.Writer {
 
 // The app has taken its token after UNCERTAIN.
 func byToken(_ string, first, second []record.Op) record.Writer {
-	first[0].Turn = timed(session.Turn{}, firstAt)
+	first[0].Turn = timed(beforeToken(1), firstAt)
 	second[0].Turn = timed(order.TurnOf(moved(order.Doubted(session.Token{ID: 1}, first[0].Turn, first)), second), secondAt)
 	return otherNode
 }

@@ -48,7 +48,7 @@ func (t *timer) give(turn *session.Turn, life time.Duration, meshTime int64) boo
 		meshTime = t.lastAt
 	}
 	given := *turn
-	*turn = session.Turn{Session: given.Session, At: meshTime, Life: cmp.Or(given.Life, life.Milliseconds()),
+	*turn = session.Turn{Session: given.Session, Author: given.Author, At: meshTime, Life: cmp.Or(given.Life, life.Milliseconds()),
 		Joined: min(given.Joined, meshTime), Since: min(given.Since, meshTime), Shared: given.Shared}
 	t.lastAt = meshTime
 	turn.Ceiling = min(turn.At+turn.Span(), cmp.Or(given.Ceiling, math.MaxInt64))

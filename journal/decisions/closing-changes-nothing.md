@@ -25,9 +25,8 @@ Option 1 is legal, since an unanswered write may take effect at any later time, 
 | Write | Why it has no conflict |
 |---|---|
 | A delete, an increment, a deadline, a trim, an edit or a refused script | It has no value of its own. |
-| An `XADD` to a stream that has been deleted | An entry has no ID until it runs. |
-| A whole command under `ATOLL.ONCE` | Its outcome is `NOT_SAVED`, and a retry runs it. |
-| One that is refused with `TRYAGAIN`: after a stall, or to a client that may still be reading | A refused write must never show. Stock clients also send those writes again, so each pause would list their pipelines as conflicts, and the audit forbids a conflict on a key with one writer. |
+
+At first that also held for an `XADD`, a command under an ID and a refused write. [They have conflicts now](../bugs/closed-values-were-in-no-history.md).
 
 ## What failed, and wrong guesses
 

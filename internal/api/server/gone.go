@@ -245,7 +245,7 @@ func (c *conn) releaseRivals() {
 func (c *conn) refuseIf(f *flight, refuses func(*call) bool) {
 	c.sift(f, func(k *call, ops []record.Op) []record.Op {
 		if refuses(k) {
-			c.noteLeftOut(ops)
+			c.noteRefused(f, ops)
 			return nil
 		}
 		return ops

@@ -1,26 +1,36 @@
 package server
 
 import (
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
+	"atoll/internal/data/stream"
 	"atoll/internal/island/order"
 )
 
 // A client that has closed hears no refusal. So the node counts and logs each command that it leaves out, whole or in part.
-// If that was to spare another write, which may have come first after all, its values go to their keys' histories.
+// Its values go to their keys' histories, since the write that it was to spare may have come first after all.
 
-// maxLoggedKeys bounds one line of the log.
-const maxLoggedKeys = 8
+const (
+	// maxLoggedKeys bounds one line of the log.
+	maxLoggedKeys = 8
+	// maxUnlistedBytes bounds the values that wait for the island to take writes again.
+	maxUnlistedBytes = 16 << 20
+
+	unlisted = "values that were left out may be in no history"
+)
 
 // leftOut is what a connection has left out since it last reported.
 type leftOut struct {
 	commands int
 	keys     []string
 	losers   []record.Op
+	refused  []record.Op // the same, for commands whose client may send them again
 }
 
 // noteLeftOut counts a command, of which these ops have not run.
@@ -35,19 +45,33 @@ func (c *conn) noteLeftOut(ops []record.Op) {
 
 // giveWay is noteLeftOut for ops that have given way to another write.
 func (c *conn) giveWay(f *flight, ops []record.Op) {
-	if len(ops) == 0 {
-		return
+	if len(ops) > 0 {
+		c.noteLeftOut(ops)
+		c.leftOut.losers = c.appendLosers(c.leftOut.losers, f, ops)
 	}
-	c.noteLeftOut(ops)
-	if ops[0].Kind == record.Guard { // its ID's outcome says that nothing was saved, and a retry runs it
-		return
+}
+
+// noteRefused is noteLeftOut for a command that gets TRYAGAIN. Only a client that has not closed is sure to hear that.
+func (c *conn) noteRefused(f *flight, ops []record.Op) {
+	if c.noteLeftOut(ops); f.gone || c.hungUp || c.caller() != nil && c.caller().hungUp() {
+		c.leftOut.refused = c.appendLosers(c.leftOut.refused, f, ops)
 	}
-	stamp := c.server.backend.MeshTime(f.sent.by)
+}
+
+func (c *conn) appendLosers(losers []record.Op, f *flight, ops []record.Op) []record.Op {
+	loser := record.Conflict{Stamp: c.server.backend.MeshTime(f.sent.by), Writer: c.server.cfg.Node}
 	for _, op := range ops {
-		if op.Kind == record.Set || op.Kind == record.SetScore || op.Kind == record.Fill {
-			c.leftOut.losers = appendLoser(c.leftOut.losers, op.Key, record.Conflict{Value: op.Value, Stamp: stamp, Writer: c.server.cfg.Node})
+		switch op.Kind {
+		case record.Set, record.SetScore, record.Fill:
+			loser.Value = op.Value
+			losers = appendLoser(losers, op.Key, loser)
+		case record.AddEntry:
+			var name string
+			name, loser.Value = stream.UnaddedEntry(op.Key, op.Value, loser.Stamp, rand.Uint64())
+			losers = appendLoser(losers, record.AppendRowKey(nil, record.TypeStream, op.Key, name), loser)
 		}
 	}
+	return losers
 }
 
 // appendLoser appends the ops that put a value in the history of a key or a member, unless that shows the same.
@@ -74,6 +98,13 @@ func missing(ops, kept []record.Op) []record.Op {
 	for _, op := range kept {
 		runs[effect{op.Kind, string(op.Key), string(op.Value)}] = true
 	}
+	for i := range ops {
+		if op := &ops[i]; op.Kind == record.AddEntry {
+			if entry, trims := stream.WithoutTrim(op.Value); trims && runs[effect{op.Kind, string(op.Key), string(entry)}] {
+				op.Kind = record.OnStream // only its trim is missing
+			}
+		}
+	}
 	return slices.DeleteFunc(ops, func(op record.Op) bool {
 		writes := op.Kind.ChangesValue() && op.Kind != record.Open && op.Kind != record.Declare
 		return len(kept) > 0 && (!writes || runs[effect{op.Kind, string(op.Key), string(op.Value)}])
@@ -87,7 +118,7 @@ func (c *conn) noteHostLeftOut(k *call) {
 		return
 	}
 	ops := f.request.Ops[k.first:k.end]
-	switch turn := &f.request.Ops[0].Turn; {
+	switch {
 	case f.outcome.Fate == order.Saved:
 		var skipped []record.Op
 		for i, result := range f.outcome.Results[k.first:k.end] {
@@ -97,10 +128,12 @@ func (c *conn) noteHostLeftOut(k *call) {
 		}
 		c.giveWay(f, skipped)
 	case f.outcome.Fate == order.Uncertain:
-	case f.gone && f.outcome.Reason.Code == refusal.TooLate && turn.Session == 0: // a session has said which of its writes is the later
+	case f.outcome.Reason.Final():
+		c.noteLeftOut(ops)
+	case f.gone && f.outcome.Reason.Code == refusal.TooLate:
 		c.giveWay(f, ops)
 	default:
-		c.noteLeftOut(ops)
+		c.noteRefused(f, ops)
 	}
 }
 
@@ -115,11 +148,34 @@ func (c *conn) reportLeftOut() {
 	log := s.cfg.Log.With("client", c.sock.remote, "keys", left.keys)
 	log.Warn("left out writes of a client that closed before its replies", "commands", left.commands)
 	for ops := range record.InRequests(left.losers) {
-		ops[0].Turn = c.turn(ops)
-		s.backend.Write(&order.Request{Ops: ops, Session: uint32(c.id), Deadline: s.backend.Now() + s.hold, Done: func(o order.Outcome) {
-			if o.Fate != order.Saved {
-				log.Warn("values that were left out may be in no history", "reason", o.Reason.String())
-			}
-		}})
+		s.adopt(ops, log)
 	}
+	for ops := range record.InRequests(left.refused) { // a value that has been sent again by then is no conflict
+		s.adoptLater(ops, log)
+	}
+}
+
+// adopt runs some ops of appendLosers, which are safe to repeat. They have no part in their session, whose ceiling may have passed.
+func (s *Server) adopt(ops []record.Op, log *slog.Logger) {
+	s.backend.Write(&order.Request{Ops: slices.Clone(ops), Deadline: s.backend.Now() + s.hold, Done: func(o order.Outcome) {
+		if o.Reason.Final() {
+			log.Warn(unlisted, "reason", o.Reason.String())
+		} else if o.Fate != order.Saved {
+			s.adoptLater(ops, log)
+		}
+	}})
+}
+
+func (s *Server) adoptLater(ops []record.Op, log *slog.Logger) {
+	weight := int64(order.Cost(ops) + opWeight*len(ops))
+	if s.unlistedBytes.Add(weight) > maxUnlistedBytes {
+		s.unlistedBytes.Add(-weight)
+		log.Warn(unlisted, "reason", "too many are waiting")
+		return
+	}
+	time.AfterFunc(s.hold, func() {
+		if s.unlistedBytes.Add(-weight); !s.poller.closed.Load() {
+			s.adopt(ops, log)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -42,7 +43,9 @@ func TestWhatAClosedClientsCommandLeavesOutIsCountedAndKept(t *testing.T) {
 		{"DEL k", "SET k new", true, 1, ""},
 		{"INCR k", "SET k 0", true, 1, ""},
 		{"XTRIM k MAXLEN 0", "XADD k * f new", true, 1, ""},
-		{"ATOLL.ONCE id SET k old", "SET k new", true, 1, ""},
+		{"ATOLL.ONCE id SET k old", "SET k new", true, 1, "old"},
+		{"XADD k * f old", "DEL k", true, 1, "1:f 3:old "},
+		{"XADD k MAXLEN 0 * f old", "XADD k * f new", true, 1, ""},
 		{"INCR k", "GETSET k 0", true, 0, ""},
 		{"INCR k", script, true, 0, ""},
 		{"SET k 5", "INCR k", true, 0, ""},
@@ -61,6 +64,23 @@ func TestWhatAClosedClientsCommandLeavesOutIsCountedAndKept(t *testing.T) {
 			if counted := f.server.meter.LeftOut.Load(); counted != c.counted || strings.Join(history, " ") != c.history {
 				t.Errorf("%d commands count as left out, and the history gets %q", counted, history)
 			}
+		})
+	}
+}
+
+// A proxy takes the refusal for an app that has gone. After a stall there is nobody to take it.
+func TestAClosedClientsRefusedValueGoesToTheHistory(t *testing.T) {
+	for _, stalls := range []bool{false, true} {
+		t.Run(fmt.Sprint(stalls), func(t *testing.T) {
+			t.Parallel()
+			f := start(t, Config{Timeout: time.Second})
+			app := f.dial()
+			if app.script("SET k new", "+OK"); stalls {
+				f.wake()
+			}
+			f.closesAfterSilence(t, "SET k old", stalls)
+			app.script("GET k", "new")
+			f.awaitLoser("k", "old")
 		})
 	}
 }
@@ -115,5 +135,24 @@ func TestWhatTheHostLeavesOutIsCountedAndKept(t *testing.T) {
 			t.Errorf("%s: %d are counted, and it sends %+v", name, f.server.meter.LeftOut.Load(), op)
 		}
 		kept.Done(order.Outcome{})
+	}
+}
+
+func TestAValueForTheHistoryIsSentUntilItIsSaved(t *testing.T) {
+	f := start(t, Config{Timeout: briefTimeout})
+	f.stall()
+	f.early = time.Hour // so it is refused at once
+	f.server.adopt(appendLoser(nil, []byte("k"), record.Conflict{Value: []byte("old"), Stamp: 1}), f.server.cfg.Log)
+	f.resume()
+	f.awaitLoser("k", "old")
+}
+
+func (f *fake) awaitLoser(key, value string) {
+	for giveUpAt := time.Now().Add(10 * time.Second); ; time.Sleep(briefBurst) {
+		if losers := f.store.Inspect([]byte(key)).Conflicts; len(losers) == 1 && string(losers[0].Value) == value {
+			return
+		} else if time.Now().After(giveUpAt) {
+			f.t.Fatalf("the history is %+v", losers)
+		}
 	}
 }

@@ -145,6 +145,8 @@ type Server struct {
 	meter         meter.Meter
 	suspects      suspects
 
+	unlistedBytes atomic.Int64 // see adoptLater
+
 	poller   *Poller
 	starting sync.Mutex   // see handOver
 	rivals   guard.Rivals // under that

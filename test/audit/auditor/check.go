@@ -109,6 +109,7 @@ func check(r *record) *checker {
 	c, keys := newChecker(r)
 	c.outcomes(keys)
 	for _, k := range keys {
+		c.leftOut(k)
 		c.key(k)
 	}
 	c.scans(keys)

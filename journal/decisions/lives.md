@@ -115,7 +115,6 @@ I looked at naming a log's first tally of a key by the log alone, which needs no
 
 ## Left
 
-- **A version can fall while its value stays.** A write keeps the head of a collection that was deleted long ago, and its version lists that head. If another island frees the marker meanwhile, the merge takes the head away. A count on a blank base now leaves such a head out, and an ended life too. A `SET` or `DEL` cannot tell that the head is so old. Leaving out every lesser head and cell failed within 20 histories, since one version then named two values. The write could instead record in its cell that it has seen the head with no life.
 - **A write with no token had no name,** so a moved session's pin beat other such apps' writes through the same node. [Every connection signs now](../bugs/renewal-after-a-script-undid-a-delete.md#every-connection-signs).
 - **Past about a million IDs in one split,** a resend from its middle still counts twice: `TestOpenAnIDFromTheMiddleOfAnOverfullSplitCountsTwice`. Either side may have run any of its IDs, so both must keep all their notes. At 1,300 IDs a second, refusing new ones would stop the Go client's increments 13 minutes after any node had died. Notes on disk would move the limit to the disk's size, and were not built.
 - A stock's ledger still fills after some thousands of hosts or corrected minutes, and then refuses commands.

@@ -162,6 +162,22 @@ func (f *Floor) Frees(s State) bool {
 	return s.Written() && s.Stamp() < f.FreesBefore() && !s.Shows() && !s.HasLives() && f.holdsPast(s)
 }
 
+// KeepHead is the record at dot that writes a head anew, if the record before it has put a string beside that head,
+// and a host with a later floor may be freeing it. The string's version lists the head, and would fall without it.
+func (f *Floor) KeepHead(s State, dot frontier.Dot) (next State, ok bool) {
+	if !s.HasHead() {
+		return s, false
+	}
+	isNew := func(a Sibling) bool { return a.isBase() && a.Dot == frontier.Dot{Origin: dot.Origin, Seq: dot.Seq - 1} }
+	if s.lastHead().Stamp >= f.Times[countsFrom] || !slices.ContainsFunc(s.siblings, isNew) || s.HasLives() {
+		return s, false
+	}
+	n := new(s.Head()).chore(s, dot)
+	n.unseen = true
+	next, _ = n.state()
+	return next, true
+}
+
 // Replaces reports whether s says nothing that f does not.
 func (f *Floor) Replaces(s State) bool { return !s.Written() && f.Lag == 0 && f.holdsPast(s) }
 

@@ -44,7 +44,7 @@ func (s *sequencer) editHistory(st *step, run edit) record.Result {
 	if !state.IsZero() && next.SameVersion(state.Without(horizon)) {
 		next = state // with its aged losers, since only a write may change a state
 	}
-	s.add(key, next, hidden)
+	s.addValue(key, next, hidden)
 	return result
 }
 

@@ -13,6 +13,14 @@ func (s *sequencer) free(st *step) record.Result {
 	return record.Result{}
 }
 
+// addValue is add for a write that may have given a marker a value.
+func (s *sequencer) addValue(key []byte, next record.State, hidden []record.Sibling) {
+	s.add(key, next, hidden)
+	if kept, ok := s.turns.under.KeepHead(next, s.builder.Next()); ok {
+		s.add(key, kept, nil)
+	}
+}
+
 func (s *sequencer) raiseFloor(st *step) record.Result {
 	if record.TopicOf(st.op.Key) != record.OfAbsences {
 		return s.logNote(record.OfFloor, st)

@@ -374,7 +374,7 @@ func (s *sequencer) run(st *step) record.Result {
 	if hidden = s.unaged(state, hidden); s.spares(st, state) {
 		hidden = append(hidden, state.Displaced(next)...)
 	}
-	s.add(st.op.Key, next, hidden)
+	s.addValue(st.op.Key, next, hidden)
 	return result
 }
 

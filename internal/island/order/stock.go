@@ -89,7 +89,7 @@ func (s *sequencer) runOnStock(st *step) record.Result {
 		write = state.Confirmed
 	}
 	next, hidden, written := write(ledger, &st.op, w)
-	if s.add(st.op.Key, next, s.unaged(state, hidden)); st.op.Kind == record.Reclaim {
+	if s.addValue(st.op.Key, next, s.unaged(state, hidden)); st.op.Kind == record.Reclaim {
 		written.Number = result.Number
 	}
 	return written

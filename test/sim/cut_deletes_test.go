@@ -188,7 +188,7 @@ func TestADelTakesTheMembersThatOnlyItsCacheHasShown(t *testing.T) {
 		b.runs("b-2", "DEL log; DEL crew")
 		b.healFarSite()
 		for _, key := range []string{"log", "crew"} {
-			if got := b.contents(b.Machine("a-1"), key); !strings.HasPrefix(got, "missing") {
+			if got := b.contents(b.Machine("a-1"), key); got != "missing" {
 				b.t.Errorf("%s is back as %q", key, got)
 			}
 		}

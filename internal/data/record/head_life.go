@@ -49,9 +49,8 @@ type removal struct {
 type removalForm uint8
 
 const (
-	takes       removalForm = iota
-	beatsLacked             // an app may have seen some of those rows, and its host could not tell which. So all are conflicts
-	empties                 // it is the removal of the last member, and beats nothing. It hides cells whose tombs a merge has yet to bring
+	takes   removalForm = iota
+	empties             // it is the removal of the last member, and beats nothing. It hides cells whose tombs a merge has yet to bring
 	removalForms
 )
 
@@ -222,9 +221,7 @@ func (h *Head) untaken(l *headLife, records frontier.Frontier) frontier.Frontier
 	for i := range h.removals {
 		r := &h.removals[i]
 		if !slices.ContainsFunc(l.births, func(b rank) bool { return !r.lives.Has(b.dot) }) {
-			if records = records.Minus(r.held); r.form == beatsLacked {
-				records = records.Minus(r.lacked)
-			}
+			records = records.Minus(r.held)
 		}
 	}
 	return records

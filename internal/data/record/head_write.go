@@ -288,23 +288,13 @@ func (h *Head) Retimed(s State, op *Op, w Write) (next State, hidden []Sibling) 
 	return n.state()
 }
 
-// Unheld says which rows a host lacks, since a split has cut their merge short.
-type Unheld struct {
-	Records frontier.Frontier
-	// Mixed says that an app may have seen some of those rows, and that the host has not removed them one by one.
-	Mixed bool
-}
-
-// Removed is the write w that deletes a collection, for a Del or before a Set.
-func (h *Head) Removed(s State, op *Op, unheld Unheld, w Write) (next State, hidden []Sibling) {
+// Removed is the write w that deletes a collection, for a Del or before a Set. It spares what the unheld records have added.
+func (h *Head) Removed(s State, op *Op, unheld frontier.Frontier, w Write) (next State, hidden []Sibling) {
 	n := h.write(s, op.pastDoubts(w))
 	n.w = n.w.above(n.top)
 	l := n.fuseShown(w.Dot.Seq, false)
-	r := n.removal(l, op, unheld.Records)
+	r := n.removal(l, op, unheld)
 	r.forSet = !op.Deletes()
-	if unheld.Mixed {
-		r.form = beatsLacked
-	}
 	for i := range n.removals { // an edit that a pin keeps from an earlier one belongs to the hash that has followed
 		if earlier := &n.removals[i]; earlier.kind == TypeHash && earlier.form != empties {
 			earlier.again = n.w.Stamp

@@ -115,7 +115,6 @@ type Op struct {
 	Kind       Kind
 	Cond       Cond
 	WantOld    bool
-	SawRows    bool               // its node may have shown rows of its key that it cannot carry, and that the host may lack
 	Several    bool               // its command writes other keys too
 	Shared     bool               // in a request's first Op: the request has several commands
 	Pace       Pace               // of the request, if this is its first Op. It travels only to a keeper
@@ -132,6 +131,7 @@ type Op struct {
 	Author     Author             // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
 	Row        bool               // its node has made its key from a collection's and a member. It does not travel
 	Merging    Merging            // for a row of a stream. It does not travel: the host chooses it
+	Shown      *ShownRows         // for a removal of a collection, or nil
 	Claiming   *Claiming          // like Author, for Incr
 	Floor      int64              // above its session's write in doubt; see floor.go. It does not travel: the host takes it from the Turn
 	ValueFloor int64              // the same, but only for a write that may have replaced the value. For Incr: with one that expires, or a collection
@@ -211,7 +211,7 @@ const (
 	opPaceShift     = 17
 	opSpares        = 1 << 19
 	opShared        = 1 << 20
-	opSawRows       = 1 << 21
+	opShowsRows     = 1 << 21
 	opUnknown       = 1 << 22
 )
 
@@ -231,8 +231,8 @@ func (op Op) Append(b []byte) []byte {
 	if op.WantOld {
 		head |= opWantsOld
 	}
-	if op.SawRows {
-		head |= opSawRows
+	if op.Shown != nil {
+		head |= opShowsRows
 	}
 	if op.Several {
 		head |= opSeveral
@@ -262,6 +262,9 @@ func (op Op) Append(b []byte) []byte {
 	}
 	if op.Spared.Since != 0 {
 		b = op.Spared.append(b)
+	}
+	if op.Shown != nil {
+		b = op.Shown.append(b)
 	}
 	if op.Waited > 0 {
 		b = wire.AppendUint(b, uint64(op.Waited))
@@ -294,7 +297,7 @@ func ReadOp(r *wire.Reader) (op Op) {
 func (op *Op) Read(r *wire.Reader) {
 	head := r.Uint()
 	op.Kind, op.Cond = Kind(head>>opKindShift&15|head>>opHighKindShift&15<<4), Cond(head>>opCondShift&7)
-	op.WantOld, op.Several, op.SawRows = head&opWantsOld != 0, head&opSeveral != 0, head&opSawRows != 0
+	op.WantOld, op.Several = head&opWantsOld != 0, head&opSeveral != 0
 	op.Pace, op.Shared = Pace(head>>opPaceShift&3), head&opShared != 0
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
@@ -304,6 +307,9 @@ func (op *Op) Read(r *wire.Reader) {
 	}
 	if head&opSpares != 0 {
 		op.Spared = readSpared(r)
+	}
+	if head&opShowsRows != 0 {
+		op.Shown = readShownRows(r)
 	}
 	if head&opRetried != 0 {
 		op.Waited = uint16(r.Uint())

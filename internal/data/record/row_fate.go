@@ -69,11 +69,9 @@ func (h *Head) fateIn(l *headLife, birth rank, a *Sibling) fate {
 	own := h.rankOf(l, birth, a)
 	isBeaten := l.kind == TypeHash && !h.stands(l, birth, a.in.pinned) || l.kind != TypeHash && own.compare(h.rivalTop(l.kind)) <= 0
 	for i := range h.removals {
-		r := &h.removals[i]
-		if r.takes(a, birth, own) {
+		if h.removals[i].takes(a, birth, own) {
 			return removed
 		}
-		isBeaten = isBeaten || r.form == beatsLacked && r.lives.Has(birth.dot) && r.lacked.Has(a.Dot)
 	}
 	switch {
 	case isBeaten && l.keepsLosers():
@@ -279,7 +277,7 @@ func (h *Head) mayHaveLost(l *headLife) bool {
 	untaken := !h.isTaken(l)
 	return untaken && (l.lapsed() || h.before.mayBeat(l)) || slices.ContainsFunc(l.births, func(b rank) bool {
 		return untaken && (b.compare(h.rivalTop(l.kind)) <= 0 || l.kind == TypeHash && h.isDeleted(l, b.dot, 0)) ||
-			slices.ContainsFunc(h.removals, func(r removal) bool { return r.lives.Has(b.dot) && (r.form == beatsLacked || b.compare(r.under) < 0) })
+			slices.ContainsFunc(h.removals, func(r removal) bool { return r.lives.Has(b.dot) && b.compare(r.under) < 0 })
 	})
 }
 

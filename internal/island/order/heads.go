@@ -136,9 +136,17 @@ func (s *sequencer) removed(st *step, state record.State, head *record.Head, w r
 	if head.Type == record.TypeStream {
 		head = head.DeletingStream(stream.LatestTime(s.draftOf(st.op.Key, head).Index))
 	}
-	unheld := record.Unheld{Records: s.unheld(st.op.Key, head)}
-	unheld.Mixed = len(unheld.Records.Intersect(head.Live)) > 0 && (!s.takeRowsAhead(st, head, unheld.Records) || st.op.SawRows)
-	s.archiveBuried(st.op.Key, head, unheld.Records)
+	unheld := s.unheld(st.op.Key, head)
+	s.archiveBuried(st.op.Key, head, unheld)
+	if shown := st.op.Shown; shown != nil { // the app's node has been in an island that had those
+		unheld = unheld.Minus(shown.Records)
+		if _, away := s.lacked(st.op.Key, head); shown.MayHaveMore && len(away.Intersect(unheld)) > 0 {
+			s.veto = record.Unmerged
+		}
+	}
+	if len(unheld.Intersect(head.Live)) > 0 && s.veto == record.Applied {
+		s.takeRowsAhead(st, head, unheld)
+	}
 	w.Dot = s.builder.Next()
 	next, hidden = head.Removed(state, &st.op, unheld, w)
 	return next, s.unaged(state, hidden)
@@ -156,27 +164,43 @@ func (s *sequencer) archiveBuried(key []byte, head *record.Head, lacked frontier
 	}
 }
 
-// takeRowsAhead removes the members that have come ahead of some records, which a removal therefore cannot name. It reports false if they are too many.
-func (s *sequencer) takeRowsAhead(st *step, head *record.Head, records frontier.Frontier) bool {
-	key, start, size := st.op.Key, s.mark(), s.builder.Size()
-	members := s.draftOf(key, head).Index.Clone()
-	if members.Len() > MaxMovedMembers {
-		return false
+// takeRowsAhead removes the members that have come ahead of some records, which a removal therefore cannot name.
+// In a large collection, the request waits while the store looks for them.
+func (s *sequencer) takeRowsAhead(st *step, head *record.Head, records frontier.Frontier) {
+	key, size := st.op.Key, s.builder.Size()
+	if !s.payFor(min(s.draftOf(key, head).Len(), MaxMovedMembers), searchSteps, 0) {
+		return
 	}
-	for name := range members.From("") {
-		rowKey := record.AppendRowKey(nil, head.Type, key, name)
-		if row := s.Latest(rowKey); head.HasRivalIn(row, records) {
-			next, hidden := s.judging(key, head).Taken(head.Type, head.Unaged(head.Type, row, s.store.Horizon()), s.write(st.writer))
-			s.add(rowKey, next, hidden)
-		}
-		if s.builder.Size()-size > maxMovedBytes/2 {
-			s.takeBack(start)
-			return false
-		}
+	rows, done := s.store.RowsBy(key, records, MaxMovedMembers+1)
+	if !done {
+		s.veto = busy
+		return
 	}
-	s.payFor(members.Len(), workSteps, 0)
-	return true
+	fits := len(rows) <= MaxMovedMembers
+	for row := range s.pending.rowsOf(key, s.pending.first) {
+		rows = append(rows, bytes.Clone(row))
+	}
+	judge := s.judging(key, head)
+	for i := 0; fits && i < len(rows); i++ {
+		t, _, _ := record.SplitRowKey(rows[i])
+		_, shows := s.shownValue(head, rows[i])
+		if row := s.Latest(rows[i]); shows && t == head.Type && head.HasRivalIn(row, records) {
+			next, hidden := judge.Taken(t, head.Unaged(t, row, s.store.Horizon()), s.write(st.writer))
+			s.add(rows[i], next, hidden)
+		}
+		fits = s.builder.Size()-size <= maxMovedBytes
+	}
+	switch _, away := s.lacked(key, head); {
+	case fits:
+	case len(away) > 0:
+		s.veto = record.Unmerged
+	default: // those records have been written off
+		s.tooLarge()
+	}
 }
+
+// searchSteps is what that search pays for each member.
+const searchSteps = 2 * workSteps
 
 // tidyHead logs which lives of a key have a member, and drops those that the op names.
 func (s *sequencer) tidyHead(st *step) record.Result {

@@ -62,25 +62,6 @@ func TestACollectionWhoseRowsACutKeepsAwayStillExists(t *testing.T) {
 	}
 }
 
-func TestADelOfALargeCollectionInACutMergeLeavesNoMemberAndLosesNone(t *testing.T) {
-	x, _ := tell(nil)
-	a, b := x.sites["a"], x.sites["b"]
-	for n := range MaxMovedMembers {
-		a.onRow(record.TypeSet, record.Set, fmt.Sprint(n))
-	}
-	b.onRow(record.TypeSet, record.Set, "ahead")
-	b.onRow(record.TypeSet, record.Set, "away")
-	row := record.AppendRowKey(nil, record.TypeSet, mergedKey, "ahead")
-	a.store.Join([]record.Entry{{Key: row, State: b.store.State(row)}, {Key: mergedKey, State: b.store.State(mergedKey)}})
-	x.goOn("a DEL; a reads")
-	if index, head, _ := a.store.Members(mergedKey); index.Len() != 0 || head.Exists {
-		t.Errorf("%d members are left", index.Len())
-	}
-	if x.goOn("a meets b"); a.losers(0) != "1 1" {
-		t.Errorf("the conflicts are %.20q", a.losers(0))
-	}
-}
-
 func TestARestoreThatNamesACollectionsVersionDropsItsMembers(t *testing.T) {
 	for named, want := range map[bool]string{true: "", false: "2"} {
 		x, _ := tell(strings.Split("b put string; a put hash f; a meets b; a tidies", ";"))

@@ -384,7 +384,7 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 	// A node's own chore has no name by which to find its place. It is tried again anyway.
 	circled := cameBack && (j.ops[0].Name.None() || f.holdWrites)
 	blocked := j.ops != nil && !circled && (f.holdWrites || f.lanes.hold(j, f.source.Node))
-	f.markSawRows(j)
+	f.markShownRows(j)
 	switch {
 	case f.hopeless:
 		f.end(now, j, refusedAs(refusal.Alone))

@@ -68,7 +68,7 @@ func (f *Front) resumeTraces(traces store.RowsAhead) {
 	g := &f.gifts
 	g.traced = slices.Sorted(maps.Keys(traces))
 	for _, key := range g.traced {
-		f.served.addTrace([]byte(key), trace{records: traces[key]}, true)
+		f.served.addTrace([]byte(key), trace{traces[key], partly}, true)
 		g.given = g.given.Union(traces[key])
 	}
 	f.addSeen(g.given)
@@ -95,7 +95,7 @@ func (f *Front) probeTraces(now time.Duration) {
 func (f *Front) endLostTraces(j *job, seen, lost frontier.Frontier) {
 	for _, key := range j.keys {
 		if records := f.served.trace(key).records; !record.IsRow(key) && len(records.Intersect(lost)) > 0 {
-			f.served.addTrace(key, trace{records: records.Union(seen).Minus(lost)}, true)
+			f.served.addTrace(key, trace{records.Union(seen).Minus(lost), partly}, true)
 		}
 	}
 }

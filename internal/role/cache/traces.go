@@ -37,8 +37,11 @@ func cutTrace(key []byte) (_ []byte, is bool) {
 
 type trace struct {
 	records frontier.Frontier
-	note    []byte
+	note    []byte // for a collection, it is partly or empty
 }
+
+// partly marks the trace of a collection that its source did not have whole.
+var partly = []byte{1}
 
 func (t trace) append(b []byte) []byte { return wire.AppendBytes(t.records.Append(b), t.note) }
 
@@ -59,7 +62,10 @@ func (s *served) trace(key []byte) trace {
 // addTrace adds to the trace of a key. If t is the newest, it covers the last.
 func (s *served) addTrace(key []byte, t trace, newest bool) {
 	if !newest {
-		t.records = union(t.records, s.trace(key).records)
+		last := s.trace(key)
+		if t.records = union(t.records, last.records); bytes.Equal(last.note, partly) {
+			t.note = partly
+		}
 	}
 	s.keyRoom, s.traceRoom = traceKey(s.keyRoom, key), t.append(s.traceRoom[:0])
 	s.young.add(s.keyRoom, s.traceRoom, 0, s.limit)
@@ -134,11 +140,7 @@ func (f *Front) noteTraces(now time.Duration, j *job, res *result, seen frontier
 			f.noteTrace(res, key, trace{records: live})
 			continue
 		case j.showsOtherRows(i):
-			shown := liveIn(reading).Intersect(seen)
-			if len(lost) > 0 && len(liveIn(reading).Intersect(lost)) > 0 { // any record of the source may have been a gift of such a row
-				shown = seen.Minus(lost)
-			}
-			f.noteTrace(res, key, trace{records: shown})
+			f.noteTrace(res, key, traceOfRows(liveIn(reading), seen, lost))
 		case j.ops != nil && j.ops[i].Kind == record.Guard:
 			if done, ran := record.DoneBy(j.ops[i], res.Results[i:], f.MeshTime(now)); ran {
 				f.noteTrace(res, key, trace{seen.Minus(f.fallback()), done.Append(nil)})
@@ -146,6 +148,17 @@ func (f *Front) noteTraces(now time.Duration, j *job, res *result, seen frontier
 		}
 		open = reading
 	}
+}
+
+// traceOfRows is that of a collection whose rows the live records have written.
+func traceOfRows(live, seen, lost frontier.Frontier) (t trace) {
+	if t.records = live.Intersect(seen); !seen.Covers(live) {
+		t.note = partly
+	}
+	if len(lost) > 0 && len(live.Intersect(lost)) > 0 { // any record of the source may have been a gift of such a row
+		t = trace{seen.Minus(lost), partly}
+	}
+	return t
 }
 
 func (f *Front) noteTrace(res *result, key []byte, t trace) {
@@ -196,13 +209,19 @@ func (f *Front) rememberedRows(key []byte, held frontier.Frontier) frontier.Fron
 	return live
 }
 
-// markSawRows keeps a DEL from sparing members that this node has shown, and that its source lacks.
-func (f *Front) markSawRows(j *job) {
+// markShownRows keeps a DEL from sparing members that this node has shown, and that its source lacks.
+func (f *Front) markShownRows(j *job) {
 	var shown shownRows
 	for i := 0; !f.Direct() && i < len(j.ops); i++ {
-		if op := &j.ops[i]; (op.Kind == record.Del || op.Kind == record.Expire) && !record.IsRow(op.Key) && !f.Held().Covers(shown.of(&f.served, op.Key)) {
-			op.SawRows = true
+		op := &j.ops[i]
+		if op.Kind != record.Del && op.Kind != record.Expire || record.IsRow(op.Key) || f.Held().Covers(shown.of(&f.served, op.Key)) {
+			continue
 		}
+		all := record.ShownRows{Records: shown.records, MayHaveMore: len(f.served.trace(op.Key).note) > 0}
+		if op.Shown != nil { // by the node that has passed it on
+			all.Records, all.MayHaveMore = all.Records.Union(op.Shown.Records), all.MayHaveMore || op.Shown.MayHaveMore
+		}
+		op.Shown = &all
 	}
 }
 

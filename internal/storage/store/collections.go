@@ -30,6 +30,7 @@ type collections struct {
 	loose       btree.Set[string]                 // the streams that may have work for one; see streams.go
 	anyLoose    atomic.Bool
 	awaiting    awaiting
+	searches    map[string]*rowSearch
 
 	coder  record.Coder
 	key    []byte
@@ -194,6 +195,9 @@ func (s *Store) suspectRow(m *members, key []byte, contested bool) {
 // judge puts a row in the indexes where it belongs. changed is false if a Tidier would find nothing new in what it hid before.
 func (s *Store) judge(m *members, row int, key []byte, state record.State, changed bool) {
 	c := &s.collections
+	if search := c.searches[m.key]; search != nil {
+		search.note(&m.head, key, state)
+	}
 	if m.head.Lacks(state) && state.Shows() {
 		m.ahead = append(m.ahead, uint32(row))
 		s.suspectRow(m, key, state.Forked())

@@ -269,6 +269,7 @@ func (s *Store) Review(seen frontier.Frontier, caughtUp bool) {
 		maps.DeleteFunc(t.listed, isOld)
 		maps.DeleteFunc(t.fresh, isOld)
 	}
+	s.collections.endUnusedSearches()
 	t.forked.Store(len(s.states.suspects) > 0)
 	copy(t.recent[:], t.recent[1:])
 	t.recent[len(t.recent)-1], t.ahead = known, t.merged.Minus(seen)

@@ -27,6 +27,8 @@ The request says which of the collection's records its keeper holds. The host co
 - Until a keeper has the merge's list of keys, it takes every collection that the host has written since for changed.
 - Outside a merge nothing is sent, and a query does one more subtraction of ranges.
 
-## Left
+## Writes that pick their members
 
-A pop or a `…STORE` logs what it writes, and no more. So in a merge it can pass over a member that the keeper still shows, as before.
+A pop, a removal by range, a `…STORE` and a `COPY` at first logged only what they wrote. So a pop gave the second member while the app's keeper still showed the first, which the other side had removed. They now follow the same rule as reads (`TestAWriteThatPicksMembersPassesOverNoneThatItsKeeperShows`). A `RENAME` does not, since it leaves nothing to show.
+
+The price is that they wait, on a large collection that has changed, for the app's own site and not only for the host.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -234,6 +235,35 @@ func TestAScriptWaitsForALargeCollectionThatItsKeeperLacks(t *testing.T) {
 		b.runs("b-1", readBeds+"ward")
 		b.cutMergeShort()
 		b.wantMembers("b-1", field("ward", "beds"), "=2")
+		b.Do("{do: heal}")
+	})
+}
+
+// Site a has removed the first member, and site b's keepers have yet to get that.
+func TestAWriteThatPicksMembersPassesOverNoneThatItsKeeperShows(t *testing.T) {
+	commands := []string{"ZPOPMIN K", "ZREMRANGEBYRANK K 0 0", "ZRANGESTORE stored K 0 -1", "COPY K copied"}
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		each := func(node string, command func(i int) string) {
+			for i := range commands {
+				b.runs(node, strings.Replace(command(i), " K", fmt.Sprint(" jobs", i), 1))
+			}
+		}
+		b.Run(5 * time.Second)
+		each("a-1", func(int) string { return "ZADD K 1 done 2 next 3 last" })
+		b.inMidMerge(func() {
+			for _, op := range b.bulk("near", 3<<20) {
+				b.save("a-0", op)
+			}
+			each("a-1", func(int) string { return "ZREM K done" })
+		})
+		b.Run(2 * time.Second)
+		each("b-1", func(i int) string { return commands[i] })
+		b.cutMergeShort()
+		for i, command := range commands {
+			if got := b.contents(b.Machine("b-1"), fmt.Sprint("jobs", i)); strings.Contains(got, "done") || !strings.Contains(got, "last") {
+				b.t.Errorf("after %s the keeper has %q", command, got)
+			}
+		}
 		b.Do("{do: heal}")
 	})
 }

@@ -34,9 +34,17 @@ func readHolding(r *wire.Reader) *holding {
 	return h
 }
 
-// readsRows reports whether a query may follow op on its key.
+// readsRows reports whether a query may follow op on its heldKey.
 func readsRows(op *record.Op) bool {
-	return op.Kind == record.Read || op.Kind == record.Select || op.Kind == record.Declare
+	return op.Kind == record.Read || op.Kind == record.Select || op.Kind == record.Declare || op.Kind == record.Remove || op.Kind == record.Copy
+}
+
+// heldKey is the key that the holding of op is about.
+func heldKey(op *record.Op) []byte {
+	if op.Kind == record.Copy {
+		return op.Match
+	}
+	return op.Key
 }
 
 // holdingFor is nil for an op that does not depend on that. hostLacks says that the keeper has records which its host may not.
@@ -47,13 +55,14 @@ func (q *Requester) holdingFor(op *record.Op, hostLacks bool) *holding {
 	case op.Kind != record.OnStream && !readsRows(op), record.IsRow(op.Key), !merging && s.named.Covers(q.Replica.Seen()):
 		return nil
 	}
-	named := q.Replica.Store().State(op.Key).Past().Union(q.unmerged)
+	key := heldKey(op)
+	named := q.Replica.Store().State(key).Past().Union(q.unmerged)
 	h := &holding{keeper: q.Floors.Own, held: q.Replica.Held().Intersect(wholeLogs(named.Union(s.own)))}
 	unheld := named.Minus(h.held).Minus(s.own)
-	coming, away := q.Lacks(op.Key, unheld)
+	coming, away := q.Lacks(key, unheld)
 	h.spared = unheld.Minus(coming).Minus(away)
 	if readsRows(op) && len(coming) > 0 {
-		q.listMembers(h, op.Key, coming)
+		q.listMembers(h, key, coming)
 	}
 	return h
 }
@@ -98,7 +107,7 @@ func (q *Requester) listMembers(h *holding, key []byte, coming frontier.Frontier
 // relist follows a refusal, since the host may not have those of its request.
 func (q *Requester) relist(ops []record.Op) {
 	for i := 0; i < len(ops) && len(q.current.listings) > 0; i++ {
-		delete(q.current.listings, string(ops[i].Key))
+		delete(q.current.listings, string(heldKey(&ops[i])))
 	}
 }
 

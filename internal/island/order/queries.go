@@ -92,7 +92,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 				return s.shownValue(&head, record.AppendRowKey(nil, head.Type, key, name))
 			}
 			v.Row = func(name string) record.State { return s.Latest(record.AppendRowKey(nil, head.Type, key, name)) }
-			if v.Index = s.draftOf(key, &head).Index; !s.mayRead(key, state, &head) || st.op.Kind == record.Select && !s.show(q, key, &head) {
+			if v.Index = s.draftOf(key, &head).Index; !s.mayRead(key, state, &head) || !s.renames(st) && !s.show(q, key, &head) {
 				v.Status = collection.Unsettled
 			}
 		}

@@ -42,7 +42,7 @@ const maxListedBytes = 8 << 20
 func (s *sequencer) takeLists(steps []step) {
 	for i := range steps {
 		if h := steps[i].holding; h != nil && len(h.members) > 0 {
-			s.showing.listOf(shownTo{s.ticket, string(steps[i].op.Key)}, h)
+			s.showing.listOf(shownTo{s.ticket, string(heldKey(&steps[i].op))}, h)
 		}
 	}
 }
@@ -67,7 +67,7 @@ func (w *showing) listOf(to shownTo, h *holding) *memberList {
 // holdingOf is that of a key of the request being run.
 func (s *sequencer) holdingOf(key []byte) *holding {
 	for i := range s.request {
-		if st := &s.request[i]; st.holding != nil && bytes.Equal(st.op.Key, key) {
+		if st := &s.request[i]; st.holding != nil && bytes.Equal(heldKey(&st.op), key) {
 			return st.holding
 		}
 	}
@@ -81,6 +81,12 @@ func (s *sequencer) unshown(h *holding, head *record.Head) frontier.Frontier {
 		return nil
 	}
 	return lacked
+}
+
+// renames reports whether a step copies a key that its request then deletes, so that no keeper will show those rows.
+func (s *sequencer) renames(st *step) bool {
+	next := len(s.results) + 1
+	return st.op.Kind == record.Copy && next < len(s.request) && s.request[next].op.Kind == record.Del && bytes.Equal(s.request[next].op.Key, st.op.Match)
 }
 
 // show reports whether a query may run. If it looks at more than some rows that it names, the collection must be small.

@@ -82,8 +82,9 @@ func (s State) losers(archived []Sibling) []Sibling {
 			return !s.hasSeen(a.loss.dot)
 		}
 		// In the middle of a merge, history may arrive before the write that beat it. Once that has come, a DEL of its collection may hide it.
+		// A member that has come back stays listed, or it would return with the next write.
 		order := a.base.compare(&winner.base)
-		hiddenSince := s.hasSeen(a.loss.dot) && (order > 0 || winner.lacksCountsOf(&a))
+		hiddenSince := s.hasSeen(a.loss.dot) && (order > 0 || winner.lacksCountsOf(&a) || winner.isMember())
 		return a.dismisses() || order >= 0 && !hiddenSince
 	})
 	branchAfterLapses(all)

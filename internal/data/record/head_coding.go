@@ -392,6 +392,8 @@ type membership struct {
 	pinned int64 // that of the life, when the cell was written
 }
 
+func (s *Sibling) isMember() bool { return s.in != membership{} }
+
 func (c *Coder) appendMembership(b []byte, m membership, of *Sibling) []byte {
 	head := c.number(m.birth.Origin)<<1 | flag(m.pinned != 0, 1)
 	if b = wire.AppendUint(wire.AppendUint(b, head), m.birth.Seq); m.pinned != 0 {

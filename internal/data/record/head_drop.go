@@ -14,6 +14,7 @@ type HeadLife struct {
 	Births  frontier.Frontier // these may name other records too
 	Records frontier.Frontier // that may have written its rows
 	Runs    bool
+	Overrun bool         // it has ended, and its cells are conflicts
 	Notice  frontier.Dot // zero unless it shows nothing
 }
 
@@ -21,7 +22,7 @@ type HeadLife struct {
 func (h *Head) Lives() (lives []HeadLife) {
 	for i := range h.lives {
 		l := &h.lives[i]
-		lives = append(lives, HeadLife{l.nameSet(), l.records, l.runs(), l.notice})
+		lives = append(lives, HeadLife{l.nameSet(), l.records, l.runs(), l.lapsed(), l.notice})
 	}
 	for i := range h.removals {
 		if r := &h.removals[i]; !h.hasLifeIn(r.lives) {

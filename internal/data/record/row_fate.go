@@ -143,12 +143,13 @@ func (h *Head) Known(row State) State {
 
 // A Judgement is what a head makes of a row.
 type Judgement struct {
-	Value []byte
-	Shows bool
-	Lives []frontier.Dot // the births of its rivals, even if a tomb beats them
-	Hides bool           // it has other cells
-	Done  bool           // some of which a Tidy would remove
-	Waits []frontier.Dot // the births of those that can come back
+	Value   []byte
+	Shows   bool
+	Lives   []frontier.Dot // the births of its rivals, even if a tomb beats them
+	Hides   bool           // it has other cells
+	Done    bool           // some of which a Tidy would remove
+	Waits   []frontier.Dot // the births of those that can come back
+	Overrun []frontier.Dot // those of them that are conflicts meanwhile
 }
 
 // Judge appends the Lives to births. The Value may point into the row.
@@ -162,7 +163,9 @@ func (h *Head) Judge(t Type, row State, births []frontier.Dot) (v Judgement) {
 			v.Hides, v.Done = true, true
 		case f == dormant, f == overrun:
 			_, birth := h.placeOf(a)
-			v.Hides, v.Waits = true, append(v.Waits, birth.dot)
+			if v.Hides, v.Waits = true, append(v.Waits, birth.dot); f == overrun {
+				v.Overrun = append(v.Overrun, birth.dot)
+			}
 		case f == rival && a.exists():
 			birth := a.in.birth
 			if a.isOld() {

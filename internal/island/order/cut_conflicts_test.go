@@ -1,6 +1,12 @@
 package order
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+)
 
 const scoreRow, otherScoreRow = 3, 4
 
@@ -56,5 +62,56 @@ func TestAConflictThatCameAheadOfACutMergeStaysListed(t *testing.T) {
 		if x.Merge(a, b, 19); early != 1 || x.Read(a, 20).Conflicts != 1+2 {
 			t.Errorf("row %d: it lists %d in the cut, and %d after the heal", row, early, x.Read(a, 20).Conflicts)
 		}
+	}
+}
+
+// The first member comes back by a renewal. The second has lost to a value that then expires, and a third site has counted on it.
+func TestAWriteToAMemberThatHasComeBackLeavesItsHistoryAlone(t *testing.T) {
+	const a, b, c = 0, 1, 2
+	for name, story := range map[string]func(x *islands){
+		"renewed": func(x *islands) {
+			x.Expire(b, 13, 50)
+			x.Expire(c, 14, 900)
+			x.Put(a, scoreRow, 2, 70, 0)
+			x.Merge(a, b, 71)
+			x.RunChores(a, 73)
+		},
+		"counted on": func(x *islands) {
+			x.Delete(b, 13)
+			x.Add(c, scoreRow, 2, 14, 0)
+			x.Put(b, scoreRow, 4, 16, 0)
+			x.Merge(b, c, 17)
+			x.Put(b, scoreRow, 8, 19, 50)
+			x.Delete(b, 20)
+			x.Add(c, scoreRow, 16, 22, 0)
+			x.Merge(a, b, 23)
+		},
+	} {
+		x := newIslands(3).(*islands)
+		x.Put(a, scoreRow, 1, 10, 0)
+		x.Merge(b, a, 11)
+		x.Merge(c, a, 11)
+		story(x)
+		listed := x.Read(a, 74).Conflicts
+		x.Merge(a, c, 76)
+		back := x.Read(a, 77)
+		score := record.AppendScore(nil, float64(back.Values[scoreRow]))
+		x.writeRow(a, scoreRow, 79, 0, record.ReplaceOp(nil, score))
+		if after := x.Read(a, 80); listed == 0 || back.Values[scoreRow] == 0 || after.Values != back.Values || after.Conflicts != back.Conflicts {
+			t.Errorf("%s: it listed %d; it had %v and listed %d once back, and %v and %d after the restore", name, listed, back.Values, back.Conflicts, after.Values, after.Conflicts)
+		}
+	}
+}
+
+func TestAMemberWrittenPastItsDeadlineStaysListedOnceItsLifeIsDropped(t *testing.T) {
+	x, _ := tell(strings.Split("b put zset f; a meets b; "+expiresAtA+"b put zset f; a meets b; a tidies; a settles", ";"))
+	a, tidier := x.sites["a"], new(store.Tidier)
+	for range 8 {
+		tidier.Retry()
+		a.doAny(tidier.Next(a.store, 100, true))
+		a.doAny(tidier.NextLives(a.store, 100, &record.Holders{Here: a.held}, a.held))
+	}
+	if a.conflicts() != 2 || a.store.State(mergedKey).HasLives() || a.store.OrphanCount() > 0 {
+		t.Errorf("it lists %d, has lives: %v, and %d orphans", a.conflicts(), a.store.State(mergedKey).HasLives(), a.store.OrphanCount())
 	}
 }

@@ -72,7 +72,7 @@ func TestARemovalOfAMemberOutlastsTheCountThatFollowsIt(t *testing.T) {
 
 // Site b's write is past a deadline that it then moves. Site a has archived it in between.
 func TestAnArchivedMemberOfALifeThatWasOverrunStaysListed(t *testing.T) {
-	const story = "b add zset f; a meets b; " + expiresAtA + "b put zset f; a meets b; a tidies; b EXPIRE 3; b waits 9; b reads; b meets a; b add zset f"
+	const story = "b add zset f; a meets b; " + expiresAtA + "b put zset f; a meets b; a tidies; b EXPIRE 3; b waits 9; b reads; a meets b; b meets a; b add zset f"
 	if x, problem := tell(strings.Split(story, ";")); problem != "" || x.sites["b"].listed != 2 {
 		t.Errorf("it lists %d; %s", x.sites["b"].listed, problem)
 	}

@@ -269,7 +269,7 @@ func (s *Store) followHead(m *members, head record.Head) {
 		for key := range m.suspects.Clone().From("") { // a cell that has lost to a removal is in neither index
 			s.judgeAgain(m, []byte(key), false)
 		}
-		m.wake(&head)
+		m.wake(&head, nil)
 	}
 	ahead := m.ahead
 	m.ahead = ahead[:0]

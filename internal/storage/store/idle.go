@@ -128,7 +128,7 @@ func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontie
 			waits[hold] = true
 		case !held.Covers(l.Records): // a node that was written off may yet bring those rows, and some may be conflicts
 			waits[record.HeldAway] = true
-		case m.mayOweConflicts():
+		case l.Overrun && m.hiddenCount() > 0 && s.makeFinal(m, l.Births), m.mayOweConflicts():
 			waits[record.HeldHere] = true
 		default:
 			drops = append(drops, l.Dropped())
@@ -149,6 +149,16 @@ func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontie
 		return record.HeldAway
 	}
 	return record.NotHeld
+}
+
+// makeFinal is that of m's notes, and keeps the totals.
+func (s *Store) makeFinal(m *members, births frontier.Frontier) (isNew bool) {
+	c := &s.collections
+	c.bytes -= m.bytes()
+	isNew = m.makeFinal(&m.head, births)
+	c.bytes += m.bytes()
+	c.setUntidy(m, !m.done)
+	return isNew
 }
 
 // mayOweConflicts reports whether some hidden rows may have losers that are not archived yet. A drop would end those.

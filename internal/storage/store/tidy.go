@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -12,7 +14,9 @@ type tidying struct {
 	queue [record.Types]collection.Index // the rows that it has yet to look at
 	// waiting has the others by the lives that may bring them back. So a life that an absent node holds costs no further look.
 	waiting []waitingRows
-	done    bool // the queue is empty, and all the ops on its rows have taken effect
+	// final has the births of the overrun lives that nobody can renew any more. Until then their cells are listed from their rows, so that a renewal leaves no trace of them.
+	final frontier.Frontier
+	done  bool // the queue is empty, and all the ops on its rows have taken effect
 	// archived says that it has been done, and no row has had a loser since. A busy key is seldom done.
 	archived bool
 }
@@ -51,11 +55,21 @@ func (x *extras) hide(kind record.Type, shown *collection.Index) {
 	x.hidden[kind].Take(shown)
 }
 
-// wake puts the rows back in the queue whose lives a head has changed or dropped.
-func (t *tidying) wake(head *record.Head) {
+// makeFinal has the losers of a life archived. It reports false if that has been asked for.
+func (t *tidying) makeFinal(head *record.Head, births frontier.Frontier) bool {
+	if t.final.Covers(births) {
+		return false
+	}
+	t.final, t.done, t.archived = t.final.Union(births), false, false
+	t.wake(head, births)
+	return true
+}
+
+// wake puts the rows back in the queue that wait for some births, or whose lives a head has changed or dropped.
+func (t *tidying) wake(head *record.Head, births frontier.Frontier) {
 	still := t.waiting[:0]
 	for i := range t.waiting {
-		if w := &t.waiting[i]; head.Terms(w.birth) == w.terms {
+		if w := &t.waiting[i]; head.Terms(w.birth) == w.terms && !births.Has(w.birth) {
 			still = append(still, *w)
 		} else {
 			t.queue[w.kind].Take(&w.names)
@@ -191,7 +205,8 @@ func (t *tidyTurn) lookAtRow(m *members, kind record.Type, name []byte) bool {
 	for _, op := range m.head.Unshelved(state, t.store.states.state) {
 		t.add(op)
 	}
-	needed := v.Done || v.Hides && len(m.head.Lost(kind, state)) > 0
+	mayReturn := len(v.Overrun) > 0 && !slices.ContainsFunc(v.Overrun, m.final.Has)
+	needed := v.Done || v.Hides && !mayReturn && len(m.head.Lost(kind, state)) > 0
 	if needed {
 		t.add(record.Op{Kind: record.Tidy, Key: row})
 	}

@@ -106,7 +106,7 @@ func (h *Head) fateOfOldWrite(a *Sibling) fate {
 		return beaten
 	}
 	// The members of every type ranked against another type by their collection's birth.
-	placed := Sibling{Write: Write{Dot: a.oldDot(), Stamp: -1}, in: membership{birth.dot, l.pinned}}
+	placed := Sibling{Write: Write{Dot: a.oldDot(), Stamp: -1}, in: membership{birth: birth.dot, pinned: l.pinned}}
 	if birth.max(rank{stamp: l.pinned}).compare(h.rivalTop(l.kind)) > 0 && !h.before.beatsAll(l) && (a.Stamp >= h.before.at || !l.kind.isSet()) {
 		placed.Stamp = math.MaxInt64
 	}

@@ -390,12 +390,13 @@ func (c *headCoder) readRecords(r *wire.Reader) (f frontier.Frontier) {
 type membership struct {
 	birth  frontier.Dot
 	pinned int64 // that of the life, when the cell was written
+	bare   bool  // this copy of the cell is without its value; see row_abridged.go
 }
 
 func (s *Sibling) isMember() bool { return s.in != membership{} }
 
 func (c *Coder) appendMembership(b []byte, m membership, of *Sibling) []byte {
-	head := c.number(m.birth.Origin)<<1 | flag(m.pinned != 0, 1)
+	head := c.number(m.birth.Origin)<<2 | flag(m.bare, 2) | flag(m.pinned != 0, 1)
 	if b = wire.AppendUint(wire.AppendUint(b, head), m.birth.Seq); m.pinned != 0 {
 		b = wire.AppendInt(b, of.Stamp-m.pinned)
 	}
@@ -404,15 +405,15 @@ func (c *Coder) appendMembership(b []byte, m membership, of *Sibling) []byte {
 
 func (c *Coder) readMembership(r *wire.Reader, of *Sibling) (m membership) {
 	head := r.Uint()
-	if m.birth = (frontier.Dot{Origin: c.origin(r, head>>1), Seq: r.Uint()}); head&1 != 0 {
+	if m.birth = (frontier.Dot{Origin: c.origin(r, head>>2), Seq: r.Uint()}); head&1 != 0 {
 		m.pinned = of.Stamp - r.Int()
 	}
-	if m.birth.Origin == 0 {
+	if m.bare = head&2 != 0; m.birth.Origin == 0 {
 		r.Fail()
 	}
 	return m
 }
 
 func (d Digest) withMembership(m membership) Digest {
-	return d.With(uint64(m.birth.Origin)).With(m.birth.Seq).With(uint64(m.pinned))
+	return d.With(uint64(m.birth.Origin)).With(m.birth.Seq).With(uint64(m.pinned) | flag(m.bare, 1<<63))
 }

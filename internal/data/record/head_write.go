@@ -145,16 +145,14 @@ func (n *headWrite) state() (next State, hidden []Sibling) {
 
 // An Edit is what one command has done to the rows of a collection.
 type Edit struct {
-	Type  Type
-	First frontier.Dot // of its first entry, which is a row's. That names a life that it begins
-	Born  int64        // the stamp of that life. No cell of the edit has an earlier one
-	Event Event
-	Adds  bool  // it has written a cell
-	Now   int64 // as a Clock's
-	// Each entry of a row repeats its expired cells. Those that find no more Room become conflicts instead, and add their bytes to Evicted.
-	Room, Evicted int
-	Follows       frontier.Dot // the record before its request, which such conflicts name as their cause
-	Stays         frontier.Dot // the LifeOfField of the row being written
+	Type    Type
+	First   frontier.Dot // of its first entry, which is a row's. That names a life that it begins
+	Born    int64        // the stamp of that life. No cell of the edit has an earlier one
+	Event   Event
+	Adds    bool         // it has written a cell
+	Now     int64        // as a Clock's
+	Follows frontier.Dot // the record before its request, which the conflicts that it archives name as their cause
+	Stays   frontier.Dot // the LifeOfField of the row being written
 	// Chore says that it is no app's command, and so keeps no life in being.
 	Chore bool
 	// Left says that a member shows afterwards, and Sure that no other life has one.
@@ -192,7 +190,7 @@ func (h *Head) joins(e *Edit, op *Op) membership {
 	if e.Type == TypeHash && op.Floor > newest.stamp {
 		pinned = max(pinned, op.Floor)
 	}
-	return membership{newest.dot, pinned}
+	return membership{birth: newest.dot, pinned: pinned}
 }
 
 // Edited is the write w that follows an edit's rows. op is its Open, as Timed gives it.

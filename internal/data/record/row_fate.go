@@ -48,8 +48,16 @@ func (r *removal) takes(a *Sibling, birth, own rank) bool {
 	return r.lives.Has(birth.dot) && r.held.Has(a.Dot) && own.compare(r.under) >= 0
 }
 
-// A write that is ahead of the head is a rival: the head that follows it will have it.
+// A bare cell can neither show nor be listed, so it waits for its value.
 func (h *Head) fateOf(a *Sibling) fate {
+	if f := h.fateOfWhole(a); !a.in.bare || f >= removed {
+		return f
+	}
+	return dormant
+}
+
+// A write that is ahead of the head is a rival: the head that follows it will have it.
+func (h *Head) fateOfWhole(a *Sibling) fate {
 	if a.role() != isString {
 		return spent
 	} else if !a.exists() || !h.past.Has(a.Dot) {
@@ -204,6 +212,7 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 			lost = append(lost, a.lapsed(a.rank(), a.in.birth))
 		}
 	}
+	lost = slices.DeleteFunc(lost, row.hasBare)
 	slices.SortFunc(lost, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
 	return slices.CompactFunc(lost, func(a, b Sibling) bool { return a.Dot == b.Dot })
 }

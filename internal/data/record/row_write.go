@@ -58,14 +58,6 @@ func (h *Head) Rejoined(row, next State, e *Edit, open *Op, dot frontier.Dot) (_
 		listed := among(h.Lost(e.Type, State{row.context, kept}))
 		hidden = slices.DeleteFunc(hidden, func(a Sibling) bool { return listed(a.Dot) })
 	}
-	for i := len(kept) - 1; i >= 0; i-- {
-		a := &kept[i]
-		if e.Room -= a.Size(); e.Room < 0 && a.Size() > smallCell {
-			e.Evicted += a.Size()
-			hidden = append(slices.DeleteFunc(hidden, a.Is), a.Clone().lapsed(rank{next.Stamp(), e.Follows}, a.in.birth))
-			kept = slices.Delete(kept, i, i+1)
-		}
-	}
 	if len(kept) == 0 && next.Written() {
 		return next, hidden
 	}
@@ -85,9 +77,6 @@ func (h *Head) Follow(s State, dot frontier.Dot) {
 		}
 	}
 }
-
-// A count takes no more than smallCell bytes, as a rule. It stays in its row, since a renewal adds it to the new one.
-const smallCell = 128
 
 // tidied gives the siblings of a row that are not done with, and those of its conflicts that are no rivals.
 func (h *Head) tidied(t Type, row State, w Write) (kept, hidden []Sibling) {

@@ -24,7 +24,7 @@ type Write struct {
 	Writer Writer
 }
 
-// A Sibling is a key as one write left it. Its dot decides all its content, until a host marks it as ended.
+// A Sibling is a key as one write left it. Its dot decides all its content, until a host marks it as ended, though an entry may leave out its value.
 // A cell is a sibling of a string or of a row. The others are opaque: they are a collection's head, which only head.go reads.
 type Sibling struct {
 	Write

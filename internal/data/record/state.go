@@ -51,6 +51,11 @@ func (s State) Within(f frontier.Frontier) bool {
 			return false
 		}
 	}
+	for i := range s.siblings {
+		if a := &s.siblings[i]; a.mayBeBare() && !f.Has(a.Dot) { // no later record need have its value
+			return false
+		}
+	}
 	return true
 }
 
@@ -83,7 +88,7 @@ func (s State) Covers(t State) bool {
 		}
 	}
 	for i := range s.siblings {
-		if t.hasReplaced(s.siblings[i].Dot) {
+		if a := &s.siblings[i]; t.hasReplaced(a.Dot) || a.in.bare && t.hasValueOf(a) {
 			return false
 		}
 	}
@@ -119,7 +124,7 @@ func (s State) refilled(a, b State) State {
 	siblings := s.siblings[:0]
 	for x, y := a.siblings, b.siblings; len(x)+len(y) > 0; {
 		if len(y) == 0 || len(x) > 0 && CompareDots(x[0].Dot, y[0].Dot) <= 0 {
-			if len(y) > 0 && x[0].Dot == y[0].Dot && y[0].life.markedLaterThan(x[0].life) {
+			if len(y) > 0 && x[0].Dot == y[0].Dot && (x[0].in.bare || y[0].life.markedLaterThan(x[0].life)) {
 				siblings = append(siblings, y[0])
 			} else if !b.hasReplaced(x[0].Dot) {
 				siblings = append(siblings, x[0])

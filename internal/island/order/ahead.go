@@ -20,7 +20,6 @@ type ahead struct {
 
 	entries []record.Entry // yet to be logged
 	bytes   int
-	evicted int    // those of expired cells. They count towards no limit, since an app takes an expired key for a missing one
 	first   uint64 // the seq of the first that was
 	losers  map[frontier.Dot]bool
 	states  map[string]record.State
@@ -128,7 +127,7 @@ func (s *sequencer) runWhole(steps []step, seq uint64) ending {
 }
 
 // stops reports whether the run must be taken back, however small its own entries are.
-func (a *ahead) stops() bool { return a.bytes > MaxOldBytes+a.evicted }
+func (a *ahead) stops() bool { return a.bytes > MaxOldBytes }
 
 // hopeless reports whether the request being run would be too large even without its old data.
 func (s *sequencer) hopeless() bool { return s.told > MaxToldBytes || s.moved > maxEncodedBytes }

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -95,12 +96,12 @@ func (s *site) hashOf(fields, size int) (write []record.Op) {
 }
 
 // There is no split, so nothing should be a conflict.
-func TestOpenAWriteOverMuchExpiredDataMakesConflictsOfIt(t *testing.T) {
+func TestAWriteOverMuchExpiredDataMakesNoConflictOfIt(t *testing.T) {
 	a := newSite(1, new(int64(1000)))
 	write := a.hashOf(500, 9000)
 	a.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
-	if a.doInBatches(write...); a.losers(0) == "" {
-		t.Error(ifMended)
+	if a.doInBatches(write...); a.losers(0) != "" {
+		t.Errorf("the conflicts have %d bytes", len(a.losers(0)))
 	}
 }
 
@@ -113,15 +114,43 @@ func TestAWriteOverMuchExpiredDataRunsAndKeepsItForARenewal(t *testing.T) {
 		b.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1e6})
 		a.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
 		largest := a.doInBatches(write...)
-		// Only what the batch has no room for is a conflict before the renewal is known.
-		early, spare := strings.Count(a.losers(0), "\x00"), max(c.fields*c.size-maxEncodedBytes/2, 0)
-		if value, _ := a.store.State(write[c.fields].Key).Value(nil); string(value) != "v" || early > spare+min(spare, 2*c.size) || largest > maxEncodedBytes {
+		early := strings.Count(a.losers(0), "\x00")
+		if value, _ := a.store.State(write[c.fields].Key).Value(nil); string(value) != "v" || early > 0 || largest > maxEncodedBytes {
 			t.Errorf("%v: a field has %d bytes, the conflicts %d, and a batch %d", c, len(value), early, largest)
 		}
 		a.merge(b)
 		a.doAny(new(store.Tidier).Next(a.store, 100, true))
 		if lost := strings.Count(a.losers(0), "\x00"); lost != c.fields*c.size {
 			t.Errorf("%v: the conflicts have %d bytes of the renewed values", c, lost)
+		}
+	}
+}
+
+// The keeper gets the write before the record of the value that has expired, and the renewal in between.
+func TestAnExpiredValueThatAnEntryLeavesOutComesWithItsOwnRecord(t *testing.T) {
+	for _, byParcel := range []bool{false, true} {
+		now, old := int64(1000), strings.Repeat("old", 100)
+		a, b, keeper := newSite(1, &now), newSite(2, &now), newSite(3, &now)
+		set := func(value string) record.Batch {
+			return a.do(record.OpenOp(record.TypeHash, mergedKey, 1), record.Op{Key: record.AppendRowKey(nil, record.TypeHash, mergedKey, "a"), Value: []byte(value)})
+		}
+		first := set(old)
+		b.merge(a)
+		renewal := b.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1e6})
+		a.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
+		for _, batch := range []record.Batch{set("new"), a.do(record.Op{Kind: record.Del, Key: mergedKey}), renewal} {
+			keeper.store.Apply(batch)
+			keeper.held = keeper.held.Add(batch.Range)
+		}
+		early := fmt.Sprint(contents(t, keeper.store), keeper.losers(0))
+		if byParcel {
+			keeper.merge(a)
+		} else {
+			keeper.store.Apply(first)
+		}
+		a.merge(b)
+		if got := contents(t, keeper.store); early != "map[]" || got["a"] != old || keeper.store.Stats().Fingerprint != a.store.Stats().Fingerprint {
+			t.Errorf("by a parcel %v: the keeper had %s, and has %v", byParcel, early, got)
 		}
 	}
 }

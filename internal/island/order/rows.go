@@ -196,9 +196,8 @@ func (s *sequencer) wholeRow(state record.State, hidden []record.Sibling) (recor
 			o.head.Follow(state, dot)
 		}
 		e := &o.edit
-		e.Room, e.Evicted, e.Follows = s.expiredRoom, 0, frontier.Dot{Origin: dot.Origin, Seq: max(s.firstDot.Seq-1, 1)}
+		e.Follows = frontier.Dot{Origin: dot.Origin, Seq: max(s.firstDot.Seq-1, 1)}
 		next, lost := s.judging(o.step.op.Key, &o.head).Rejoined(o.head.Unaged(o.kind, row.whole, s.store.Horizon()), state, e, &o.step.op, dot)
-		s.expiredRoom, s.ahead.evicted = e.Room, s.ahead.evicted+e.Evicted
 		return next, append(hidden, lost...)
 	case row.hides && state.Written():
 		return row.whole, hidden

@@ -60,7 +60,6 @@ type sequencer struct {
 	moved       int                 // see moveRow
 	remade      []collection.Member // see spareMembers
 	sizeBefore  int                 // of the batch
-	expiredRoom int                 // see record.Edit
 	firstDot    frontier.Dot        // of its entries
 
 	// Gone, which may be nil, says which ended lives no island can renew.
@@ -240,7 +239,7 @@ func (s *sequencer) runAll(steps []step) bool {
 	defer s.endWork()
 	clear(s.results)
 	s.showing.rows, s.showing.bytes, s.showing.whole = nil, 0, nil
-	s.sawPart, s.expiredRoom = nil, maxEncodedBytes/2
+	s.sawPart = nil
 	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
 	if len(steps) > record.MaxOps && !s.payFor(0, workSteps, len(steps)-record.MaxOps) {
@@ -415,6 +414,9 @@ func (s *sequencer) add(key []byte, state record.State, hidden []record.Sibling)
 	s.drafts.add(key, hidden, dot.Seq)
 	if !state.IsZero() {
 		s.pending.add(key, state, dot.Seq)
+	}
+	if s.opened.row.hides && s.opened.row.is(key) {
+		state = s.opened.head.Abridged(state)
 	}
 	state, hidden = s.ahead.strip(dot, key, state, hidden)
 	s.builder.Add(key, state, hidden)

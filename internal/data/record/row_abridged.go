@@ -1,0 +1,42 @@
+package record
+
+import "slices"
+
+// The entry of a write to a row must name the expired cells that stay beside it, or the join would drop them. But it leaves out
+// their large values, which could be too many for one batch. The join takes the copy of a cell that has its value.
+// So only a node that lacks an earlier record has a bare cell, and there it counts as one that has yet to come.
+
+// smallCell is the most that a value may have, for an entry to repeat it. A number has less.
+const smallCell = 128
+
+// mayBeBare reports whether any copy of a cell may be without its value.
+func (s *Sibling) mayBeBare() bool {
+	return s.isMember() && (s.in.bare || len(s.base.value) > smallCell && len(s.tallies) == 0)
+}
+
+// Abridged is a row for an entry of the log.
+func (h *Head) Abridged(row State) State {
+	isLeftOut := func(a Sibling) bool {
+		return a.mayBeBare() && (h.fateOf(&a) == dormant || h.fateOf(&a) == overrun)
+	}
+	if !slices.ContainsFunc(row.siblings, isLeftOut) {
+		return row
+	}
+	row.siblings = slices.Clone(row.siblings)
+	for i := range row.siblings {
+		if a := &row.siblings[i]; isLeftOut(*a) {
+			a.base.value, a.in.bare = nil, true
+		}
+	}
+	return row
+}
+
+// hasValueOf reports whether s has the value that a bare cell lacks.
+func (s State) hasValueOf(bare *Sibling) bool {
+	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.Dot == bare.Dot && !a.in.bare })
+}
+
+// hasBare reports whether a loser is a bare cell of s. Only a node that has its value can list it.
+func (s State) hasBare(loser Sibling) bool {
+	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.Dot == loser.Dot && a.in.bare })
+}

@@ -203,8 +203,12 @@ func (k *island) look(now int) (v detail) {
 			if k.lacks(by) && !bug["old-row-under-a-removal"] {
 				continue
 			}
-			_, lost := settle(append(removed[by], where(row.sibs, func(s *sib) bool { return s.kind == tomb && by.held.has(s.dot) })...))
-			v.lost[r] = append(v.lost[r], lost...)
+			losers := func(tombs vv) []set {
+				_, lost := settle(slices.Concat(removed[by], where(row.sibs, func(s *sib) bool { return s.kind == tomb && tombs.has(s.dot) })))
+				return lost
+			}
+			withAhead := losers(by.held.join(by.knew)) // the DEL may have had those tombs too
+			v.lost[r] = append(v.lost[r], where(losers(by.held), func(l set) bool { return slices.Contains(withAhead, l) })...)
 		}
 		group, lost := v.rivals[r], []set(nil) // all of a string's that are unbeaten add up
 		if r != 0 {

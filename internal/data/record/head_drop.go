@@ -78,8 +78,9 @@ func (n *headWrite) drop(lives []Dropped) bool {
 	return len(gone) > 0
 }
 
-// keptLives is how many a head holds in full before it forgets any.
-const keptLives = 4
+// keptLives is how many a head holds in full before it forgets any, and keptRetimed before it forgets one whose deadline has been changed.
+// Absent nodes hold only a few, so only a key that is made again many times a second has more.
+const keptLives, keptRetimed = 4, 16
 
 // forget keeps the head of a key that is emptied or deleted all the time from growing until the next drop. It comes before a birth.
 // Any other island that has written the last life brings its own copy. So only the removal must stay, which stands for the token too, and this island's changes of deadline are lost.
@@ -89,6 +90,9 @@ func (n *headWrite) forget() {
 	}
 	l := n.lives[len(n.lives)-1]
 	birth := l.births[0]
+	if len(n.lives) < keptRetimed && slices.ContainsFunc(l.timers, func(t timer) bool { return t.changes > 0 }) {
+		return
+	}
 	if !l.noticed() || !l.runs() || len(l.births) > 1 || len(l.records) > 1 || len(l.adopts) > 0 {
 		return
 	}

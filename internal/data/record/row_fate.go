@@ -240,10 +240,21 @@ func (h *Head) Undecided(t Type, row State) bool {
 func (h *Head) lostToRemovals(t Type, row State, held bool) (lost []Sibling) {
 	for i := range h.removals {
 		if r := &h.removals[i]; held == (len(h.unheld) == 0 || len(r.held.Intersect(h.unheld)) == 0) {
-			lost = append(lost, lostUnder(t, row, r.held, func(a *Sibling) bool { return h.firstTakes(r, a) })...)
+			lost = append(lost, h.lostTo(r, t, row)...)
 		}
 	}
 	return lost
+}
+
+// lostTo cannot tell which tombs had come ahead of the records that a removal lacked. So a cell must have lost with those, and without.
+func (h *Head) lostTo(r *removal, t Type, row State) []Sibling {
+	taken := func(a *Sibling) bool { return h.firstTakes(r, a) }
+	lost := lostUnder(t, row, r.held, taken)
+	if len(lost) == 0 || len(r.lacked) == 0 {
+		return lost
+	}
+	withThose := lostUnder(t, row, r.held.Union(r.lacked), taken)
+	return slices.DeleteFunc(lost, func(a Sibling) bool { return !slices.ContainsFunc(withThose, a.Is) })
 }
 
 // LostToRival is for one of those, and false if it has lost only by what the head says.

@@ -115,3 +115,39 @@ func TestAMemberWrittenPastItsDeadlineStaysListedOnceItsLifeIsDropped(t *testing
 		t.Errorf("it lists %d, has lives: %v, and %d orphans", a.conflicts(), a.store.State(mergedKey).HasLives(), a.store.OrphanCount())
 	}
 }
+
+// The count had seen the later of two removals of its member, which came ahead of its record. So it was the value.
+func TestACountThatFollowedATombFromACutMergeIsNoConflictOnceDeleted(t *testing.T) {
+	const a, b, c = 0, 1, 2
+	x := newIslands(3)
+	for i, at := range []int{b, a} {
+		x.Add(at, scoreRow, 1<<i, 10+3*i, 0)
+		x.Remove(at, scoreRow, 11+3*i)
+	}
+	x.Cut(b, a, scoreRow, 16)
+	x.Cut(c, a, otherScoreRow, 17)
+	x.Add(c, scoreRow, 4, 19, 0)
+	x.Merge(c, b, 20)
+	before := x.Read(c, 22)
+	if x.Delete(c, 23); before.Values[scoreRow] != 4 || x.Read(c, 25).Conflicts != before.Conflicts {
+		t.Errorf("it had %v and listed %d, and lists %d", before.Values, before.Conflicts, x.Read(c, 25).Conflicts)
+	}
+}
+
+// Absent sites hold the first lives. Site b has the last from before it got its deadline.
+func TestADeadlineOfADeletedLifeHoldsForAnotherSitesMember(t *testing.T) {
+	const a, b = 0, 1
+	x := newIslands(2)
+	for n := range 5 {
+		x.Put(a, scoreRow, 1, 10+100*n, 50+100*n)
+	}
+	x.Put(a, scoreRow, 2, 1000, 0)
+	x.Merge(b, a, 1001)
+	x.Expire(a, 1003, 2000)
+	x.Delete(a, 1004)
+	x.Put(a, scoreRow, 4, 1006, 1500)
+	x.Put(b, otherScoreRow, 8, 1007, 0)
+	if x.Merge(a, b, 1009); x.Read(a, 1010).Deadline != 2000 {
+		t.Errorf("the deadline is %d", x.Read(a, 1010).Deadline)
+	}
+}

@@ -18,4 +18,4 @@
 
 That rule still let a message reach a node that had no host in the split, and came back to the same one, perhaps in the same epoch. So epochs no longer decide. A node with subscribers asks the elected node for a stamp, and forgets it when that node leaves its island. It delivers only messages with a later stamp from the same node. That replaces the term and the wait for an opening, and spares the last host's messages at a handover. `TestAQueuedMessageMissesANodeThatHadNoHost` was the open test.
 
-**Cost.** One question from each node with subscribers, for each new host. A message that the host has stamped before that question came is not delivered there. So one that overtakes a new host's opening is lost again, though `PUBLISH` has counted its receiver (`TestOpenAMessageThatOvertakesANewHostsOpeningIsLost`).
+**Cost.** One question from each node with subscribers, for each new host. A message that the host has stamped before that question came is not delivered there. So one that overtakes a new host's opening is lost again, though `PUBLISH` has counted its receiver. That was [fixed later](message-was-lost-before-its-host-was-met.md).

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ type heldBroker struct {
 
 func startWithBroker(t *testing.T) (*fake, *heldBroker) {
 	b := &heldBroker{calls: make(chan func(*pubsub.Broker), 8)}
+	b.Members = slices.Values([]uint64{b.Boot})
 	b.Deliver = func(pubsub.Topic, []string, []byte, pubsub.Stamp) { b.delivered++ }
 	b.Subscribe(pubsub.Topic{Name: "alerts"}, 1)
 	return startWithUsers(t, Config{Timeout: 300 * time.Millisecond, WithBroker: func(do func(*pubsub.Broker)) { b.calls <- do }}), b

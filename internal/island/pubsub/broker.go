@@ -6,6 +6,7 @@
 package pubsub
 
 import (
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -52,6 +53,8 @@ type Broker struct {
 	Log   *slog.Logger
 	// Deliver gives a message to this node's own subscribers, which may keep it. patterns are the island's that match its channel.
 	Deliver func(to Topic, patterns []string, payload []byte, stamp Stamp)
+	// Members yields the boots of the island's nodes.
+	Members iter.Seq[uint64]
 	// Busy reports that the node has much of what it was given still to send on. It may be nil.
 	Busy func() bool
 
@@ -148,12 +151,13 @@ func (b *Broker) Step(now time.Duration, route Route) (next time.Duration) {
 	if route != b.route {
 		b.route, b.asked, b.meetAt = route, 0, now
 	}
+	b.meetMembers()
 	b.endFades(now)
 	b.tellParent()
 	meetAt := b.meetHost(now)
 	b.reviewQuestions(now)
 	next = b.work(now)
-	next = min(next, meetAt, b.reviewAt())
+	next = min(next, meetAt, b.reviewAt(), b.stepUnmet(now))
 	for _, p := range b.peers {
 		b.flush(p)
 	}

@@ -20,6 +20,7 @@ type island struct {
 	now     time.Duration
 	nodes   []*node
 	carried map[string]int // bytes of messages, by "from>to"
+	whole   bool           // its nodes stay together, whatever their parents
 	delays  map[[2]string]time.Duration
 }
 
@@ -63,7 +64,7 @@ func newIsland(t *testing.T, parents ...string) *island {
 	is := &island{t: t, carried: map[string]int{}}
 	for i, parent := range parents {
 		n := &node{island: is, id: fmt.Sprint(i), route: Route{Open: true, Parent: parent}}
-		n.Broker = Broker{Boot: uint64(i + 1), Links: n, Log: slog.New(slog.DiscardHandler),
+		n.Broker = Broker{Boot: uint64(i + 1), Links: n, Members: n.members, Log: slog.New(slog.DiscardHandler),
 			Deliver: func(_ Topic, _ []string, payload []byte, stamp Stamp) {
 				if !stamp.Before(n.since) {
 					n.got = append(n.got, string(payload))
@@ -87,7 +88,27 @@ func (n *node) root() uint64 {
 	return 0
 }
 
+// top is the node that its parents lead to.
+func (n *node) top() *node {
+	for range n.island.nodes {
+		if i, err := strconv.Atoi(n.route.Parent); err == nil {
+			n = n.island.nodes[i]
+		}
+	}
+	return n
+}
+
+// members yields the nodes of its tree.
+func (n *node) members(yield func(uint64) bool) {
+	for _, other := range n.island.nodes {
+		if together := other.top() == n.top() || n.island.whole; together && !yield(other.Boot) {
+			return
+		}
+	}
+}
+
 func (n *node) step() {
+	n.Keep()
 	route := n.route
 	route.Host = n.root()
 	n.Step(n.island.now, route)
@@ -342,9 +363,24 @@ func TestAMessageThatOvertakesItsHostsOpeningIsDelivered(t *testing.T) {
 }
 
 // The late node still names the last host, so it has yet to meet the one that stamps the message.
-// See journal/bugs/queued-messages-crossed-a-split.md.
-func TestOpenAMessageThatOvertakesANewHostsOpeningIsLost(t *testing.T) {
-	expect(t, "receivers and messages (if it came, make this a plain test and remove the known issue)", overtakeOpening(t, 9), "1 []")
+func TestAMessageThatOvertakesANewHostsOpeningIsDelivered(t *testing.T) {
+	expect(t, "receivers and messages", overtakeOpening(t, 9), "1 [early]")
+}
+
+// The late node has met the last host. Its messages must not pass one of the next host's.
+func TestAMessageWaitsBehindOneOfAHostThatItsNodeHasYetToMeet(t *testing.T) {
+	b := &newIsland(t, "").nodes[0].Broker
+	var got []string
+	b.Deliver = func(_ Topic, _ []string, payload []byte, _ Stamp) { got = append(got, string(payload)) }
+	b.Subscribe(Topic{Name: "c"}, 1)
+	b.met = map[uint64]uint64{1: 1}
+	for _, m := range []message{{boot: 7, stamp: Stamp{host: 2}, payload: []byte("unmet")}, {boot: 7, stamp: Stamp{host: 1}, payload: []byte("behind")}, {boot: 8, stamp: Stamp{host: 1}, payload: []byte("other")}} {
+		m.to, m.stamp.count = Topic{Name: "c"}, 1
+		b.deliver(0, m, nil)
+	}
+	expect(t, "at first", got, "[other]")
+	b.stepUnmet(b.stepUnmet(0))
+	expect(t, "once that host has not come", got, "[other behind]")
 }
 
 // Node 2 is alone when the message is published. The others may keep their epoch through its return.
@@ -359,7 +395,6 @@ func TestAQueuedMessageMissesANodeThatHadNoHost(t *testing.T) {
 		is.run(time.Second)
 		far.route, host.stuck = Route{Epoch: 1}, true
 		far.LinkDown("1")
-		far.Keep(func(boot uint64) bool { return boot == far.Boot })
 		relay.LinkDown("2")
 		is.run(time.Second)
 		host.publish("c", "apart")

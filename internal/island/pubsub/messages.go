@@ -93,14 +93,6 @@ func (b *Broker) sendUp(now time.Duration, m message) {
 	}
 }
 
-// deliver gives a message to this node's own subscribers, if it was published in their island.
-func (b *Broker) deliver(m message, patterns []string) {
-	if n := b.receivers(&b.own, m.to, patterns); n > 0 && b.sharedIsland(m.stamp) {
-		b.budget.left -= receiverSteps * n
-		b.Deliver(m.to, patterns, m.payload, m.stamp.in(b.route.Epoch))
-	}
-}
-
 func (b *Broker) enqueue(p *peer, msg []byte) {
 	if p.waitingBytes+len(msg) <= maxWaitingBytes {
 		p.waiting, p.waitingBytes = append(p.waiting, msg), p.waitingBytes+len(msg)

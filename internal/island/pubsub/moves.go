@@ -107,9 +107,9 @@ func (b *Broker) admit(now time.Duration, m message, patterns []string) bool {
 	at, had := slices.BinarySearchFunc(from.early, m.number, func(e earlyMessage, number uint64) int { return cmp.Compare(e.number, number) })
 	switch {
 	case !m.detour: // all earlier ones have come the same way
-		b.release(from, m.number)
+		b.release(now, from, m.number)
 		if !had {
-			b.deliver(m, patterns)
+			b.deliver(now, m, patterns)
 		}
 	case !had:
 		from.early = slices.Insert(from.early, at, earlyMessage{m, patterns})
@@ -120,13 +120,13 @@ func (b *Broker) admit(now time.Duration, m message, patterns []string) bool {
 }
 
 // release delivers a publisher's detours up to a number, and gives up on those that have not come.
-func (b *Broker) release(from *publisher, number uint64) {
+func (b *Broker) release(now time.Duration, from *publisher, number uint64) {
 	for len(from.early) > 0 && from.early[0].number <= number {
 		e := from.early[0]
 		from.early[0], from.early = earlyMessage{}, from.early[1:]
 		b.earlyBytes -= len(e.payload) + earlyOverhead
 		b.budget.left -= itemSteps
-		b.deliver(e.message, e.patterns)
+		b.deliver(now, e.message, e.patterns)
 	}
 	from.last = max(from.last, number)
 }
@@ -139,7 +139,7 @@ func (b *Broker) releaseDue(now time.Duration) (next time.Duration) {
 		if waits || b.budget.left <= 0 {
 			return a.until
 		}
-		b.release(a.publisher, a.number)
+		b.release(now, a.publisher, a.number)
 	}
 	return math.MaxInt64
 }

@@ -22,6 +22,7 @@ func TestNoMessageIsLostWhileTheTreeChanges(t *testing.T) {
 	for seed := range uint64(60) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		is := newIsland(t, trees[r.IntN(len(trees))]...)
+		is.whole = true
 		is.delays = map[[2]string]time.Duration{}
 		wants := map[*node]string{}
 		for _, n := range is.nodes {

@@ -50,6 +50,8 @@ type Answer struct {
 	Counts []uint64
 	Names  []string
 	Stamp  Stamp
+
+	firstShared uint64 // see meetings
 }
 
 // asking holds a node's own questions. They end in order, which keeps its messages in order.
@@ -94,7 +96,7 @@ func readQuestion(r *wire.Reader) question {
 }
 
 func readAnswer(r *wire.Reader) *Answer {
-	return &Answer{wire.ReadList(r, (*wire.Reader).Uint), wire.ReadList(r, (*wire.Reader).Text), readStamp(r)}
+	return &Answer{wire.ReadList(r, (*wire.Reader).Uint), wire.ReadList(r, (*wire.Reader).Text), readStamp(r), r.Uint()}
 }
 
 // Ask takes a question, which goes at the next Step.
@@ -216,13 +218,13 @@ func (b *Broker) passDown(now time.Duration, t trip, a *Answer) {
 		next := t.path[last]
 		t.path = t.path[:last]
 		msg := wire.AppendList(t.append(begin(sayAnswer)), a.Counts, func(n uint64, b []byte) []byte { return wire.AppendUint(b, n) })
-		b.Links.Send(next, link.Write, a.Stamp.append(wire.AppendList(msg, a.Names, appendText)))
+		b.Links.Send(next, link.Write, wire.AppendUint(a.Stamp.append(wire.AppendList(msg, a.Names, appendText)), a.firstShared))
 		return
 	}
 	if t.boot != b.Boot {
 		return
 	}
-	b.noteAnswer(a.Stamp)
+	b.noteAnswer(now, a)
 	i, _ := slices.BinarySearchFunc(b.questions, t.first, func(q *Question, number uint64) int { return int(q.number - number) })
 	for ; i < len(b.questions) && b.questions[i].number <= t.last; i++ {
 		b.questions[i].answer, b.questions[i].ups, b.heardAt = a, t.ups, now
@@ -230,8 +232,9 @@ func (b *Broker) passDown(now time.Duration, t trip, a *Answer) {
 }
 
 func (b *Broker) answer(q question, s *search) *Answer {
+	a := &Answer{firstShared: b.firstSharedWith(q.boot)}
 	b.answered++
-	a := &Answer{Stamp: Stamp{b.route.Epoch, b.Boot, b.answered}}
+	a.Stamp = Stamp{b.route.Epoch, b.Boot, b.answered}
 	switch q.verb {
 	case Publish:
 		a.Counts = []uint64{uint64(b.receivers(&b.all, q.topics[0], s.found))}

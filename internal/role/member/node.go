@@ -218,7 +218,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	}
 	n.resumeContacts()
 	n.wireUsers()
-	n.broker = pubsub.Broker{Boot: n.boot, Links: n.links, Log: env.Log}
+	n.broker = pubsub.Broker{Boot: n.boot, Links: n.links, Members: n.memberBoots, Log: env.Log}
 	n.wireHealth()
 	n.notePlace()
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.followed, Resumed: n.resumedPartial(), ResumedDropped: n.meta.dropped,

@@ -17,3 +17,11 @@ func (n *Node) stepBroker(now time.Duration) (next time.Duration) {
 	}
 	return n.broker.Step(now, route)
 }
+
+func (n *Node) memberBoots(yield func(uint64) bool) {
+	for _, m := range n.view.Members {
+		if !yield(m.Boot) {
+			return
+		}
+	}
+}

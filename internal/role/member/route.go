@@ -67,7 +67,7 @@ func (n *Node) findRoute() {
 	}
 	n.route, n.keeping.keeperStale = next, true
 	n.placeGranter()
-	n.broker.Keep(n.InIsland)
+	n.broker.Keep()
 	if next.parent != "" {
 		n.sendUnrouted(n.steppedAt)
 	}

@@ -12,4 +12,4 @@
 
 **Cost.** Such an app must watch again, or read faster. A long backlog costs four system calls for each 64 KiB.
 
-**Left.** A burst that is sent before the app has shown its pace, or while it is catching up, can still age in its socket.
+**Left.** A burst that is sent before the app has shown its pace, or while it is catching up, can still age in its socket. That was [fixed later](burst-aged-in-a-slow-readers-socket.md).

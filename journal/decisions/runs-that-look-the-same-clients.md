@@ -143,4 +143,4 @@ A model that wrote none of these tried to tell each pair apart, on paper, from t
 
 **A put that the Go client resends.** Both runs of pair 5 are second attempts. The client knows that, and its token brings East the doubt, so East can tell them from a first attempt. One answer then keeps the guarantees in both: `UNCERTAIN`, until East has heard from every node that may have run the ID. In run 2 that delays 10 units until the heal or a write-off, as a share that is out of reach does. A first attempt, which is nearly every put, would not wait. Giving the units breaks two promises in run 1: that a stock holds, and that no retry of that client takes effect twice. [That is fixed](../bugs/resent-put-was-spent-twice.md), for any client that carries its token.
 
-**A large burst to an app on the node's machine.** The node sees that socket drain. It could send a little, and hold the rest until that has been read. A quick app then gets it all, and a slow one gets `STALE`. Only that first part would still age unseen. This stays a known issue (`watches/burst-ages-in-a-slow-readers-socket`).
+**A large burst to an app on the node's machine.** The node sees that socket drain. It could send a little, and hold the rest until that has been read. A quick app then gets it all, and a slow one gets `STALE`. Only that first part would still age unseen. That [was built](../bugs/burst-aged-in-a-slow-readers-socket.md).

@@ -121,6 +121,7 @@ func (c *conn) stream() {
 func (c *conn) sendValue(u *watch.Update) {
 	switch u.Kind {
 	case watch.Changed:
+		start := len(c.out.Buf)
 		c.out.Push(4)
 		kind, value := "value", u.Value
 		if u.Type != record.TypeString {
@@ -130,11 +131,12 @@ func (c *conn) sendValue(u *watch.Update) {
 		c.out.Bulk(u.Key)
 		c.out.Value(value, !u.Event.Removes())
 		c.out.Text(u.Version)
+		c.pacing.sent += len(c.out.Buf) - start
 		c.see(c.server.backend.Seen())
 	case watch.Synced:
 		c.out.Push(1)
 		c.out.Text("synced")
-		c.pacing.on = true
+		c.pacing.on, c.pacing.sent = true, 0
 		c.see(c.server.backend.Seen())
 	default:
 		c.endWatch(u.Reason)

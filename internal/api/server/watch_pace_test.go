@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -113,6 +114,48 @@ func TestAWatchEndsOnlyIfItsAppCannotCatchUp(t *testing.T) {
 		}
 		if ends := in.outpacedBy(c.waiting << 10); ends != c.ends {
 			t.Errorf("%s: the watch ends: %v", c.name, ends)
+		}
+	}
+}
+
+// burstTo sends a burst to an app that takes so many bytes every so often, on a clock of its own.
+// It gives how long the app took to be told or to get the last, and the longest that bytes were in its socket.
+func burstTo(burst, gulp int, every time.Duration) (ended bool, took, aged time.Duration) {
+	p, start := pacing{on: true, backlog: true, part: firstPart, partUntil: 2 * time.Hour}, time.Hour
+	var sentAt []time.Duration // of each unread kilobyte
+	for now := start; burst > 0 || len(sentAt) > 0; now += time.Millisecond {
+		if took = now - start; took > 0 && took%every == 0 && len(sentAt) > 0 {
+			aged, sentAt = max(aged, now-sentAt[min(gulp>>10, len(sentAt))-1]), sentAt[min(gulp>>10, len(sentAt)):]
+		}
+		for holds := false; burst > 0 && !holds; {
+			if holds, ended = p.judge(len(sentAt)<<10, int64(burst), now); ended {
+				return true, took, aged
+			} else if !holds {
+				sentAt = append(sentAt, slices.Repeat([]time.Duration{now}, smallShareBytes>>10)...)
+				burst, p.sent = burst-smallShareBytes, p.sent+smallShareBytes
+			}
+		}
+	}
+	return false, took, aged
+}
+
+func TestABurstIsSentOnlyAsFastAsItsAppReads(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name          string
+		gulp          int
+		every, within time.Duration
+		ends          bool
+	}{
+		{"a quick app", 64 << 10, ms, 100 * ms, false},
+		{"one that polls", 8 << 20, 500 * ms, 1500 * ms, false},
+		{"one that seldom polls", 8 << 20, 3000 * ms, 3000 * ms, false},
+		{"a slow one", 64 << 10, 300 * ms, fresh.MaxAge, true},
+		{"a slow one with small reads", 4 << 10, 40 * ms, fresh.MaxAge, true},
+	} {
+		ended, took, aged := burstTo(4<<20, c.gulp, c.every)
+		if ended != c.ends || took > c.within || aged > max(fresh.MaxAge, c.every) {
+			t.Errorf("%s: the watch ends: %v, after %v. Values were in its socket for %v", c.name, ended, took, aged)
 		}
 	}
 }

@@ -3,7 +3,7 @@
 4,000 keys of 600 bytes are saved at once. The app takes 64 KiB from its socket three times a second, as redis-py does for a slow loop.
 It gets values over 4 s after they were saved, with no error. In the control it reads without a pause.
 
-Cause: appLags (api/server/watch_pace.go) sends a backlog unchecked until it has seen the app's pace. The sockets hold all of this one.
+Cause: appLags (api/server/watch_pace.go) sent a backlog unchecked until it had seen the app's pace. The sockets held all of this one.
 """
 
 import re

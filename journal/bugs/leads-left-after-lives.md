@@ -6,7 +6,6 @@ Each was seen on release 0.6.0's code, and none has a test that is expected to f
 
 | Lead | To repeat it |
 |---|---|
-| A follower got a connection's later entry before ten earlier ones | Split, kill the far site's keepers, heal, and add as they restart. It came once in 12 tries |
 | In 3 of 12,000 histories with expiry, a reader gets nil for older entries | [Stream readers](../decisions/stream-readers.md) |
 
 ## Scripts that pass by their seeds' timing

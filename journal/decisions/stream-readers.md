@@ -10,6 +10,8 @@
 
 ## Order
 
+This design gave up each island's order, and [has been replaced](one-order-for-a-stream.md).
+
 The last design put every entry of a merge in one run of the host's. That run followed the host's backlog, which the far side lacked, and did not follow the far side's, which the host lacked. Only the last option was built.
 
 | Option | Verdict |
@@ -83,8 +85,5 @@ So two streams that began apart get the longer deadline at their merge, and not 
 
 ## Left
 
-- An `XADD` in a script names no last entry. It has only the records to go by, so a change of keepers in a cut merge can still swap it.
-- A writer is an app on one node. One that moves to another in a merge, even with its token, is a new writer.
 - A reader that crosses a split to a side which has since deleted the stream, or let it expire, is not warned.
 - If a stream was written past a deadline that only another side knew, a reader with a second ID of it gets nil for that side's older entries. It gets the error with the next entry.
-- In a split, an entry that waits for the heal gives no `STALE`, even on its writer's node. That takes a cache which has changed sides.

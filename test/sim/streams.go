@@ -12,6 +12,7 @@ import (
 
 	"atoll/internal/api/resp"
 	"atoll/internal/data/collection"
+	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 	"atoll/internal/island/order"
@@ -23,12 +24,16 @@ const wholeLog, cappedLog = "log", "capped"
 type streams struct {
 	next      int
 	saved     map[string]string // the values in wholeLog, by ID
-	followers []*follower       // two for each machine
+	followers []*follower       // three for each machine
 	delivered map[string]bool   // IDs, by the group
 	follows   map[string]string // for each value in wholeLog, the last that its node's process had saved when it was sent
 	lastSaved map[uint64]string // by process
+	places    map[string]place  // of the values in wholeLog
 	late      int               // entries that have come under a second ID
 }
+
+// A place is where an entry is in its island's order.
+type place struct{ epoch, id string }
 
 // A follower is an app that keeps only the last ID, and outlives its node's process.
 type follower struct {
@@ -36,10 +41,15 @@ type follower struct {
 	key, cursor string
 	got         map[string]bool
 	reads       int
-	process     uint64 // that gave it the cursor
+	process     uint64            // that gave it the cursor
+	ofEpoch     map[string]string // the own ID of the last that it got
+
+	hasty, wentAhead bool // it takes a detour if a split holds entries back, and may then get them in any order
 }
 
 var entryInReply = regexp.MustCompile(`(\d+-\d+)\r\n(?:\*2\r\n\$1\r\nn\r\n\$\d+\r\n(\d+))?`)
+
+var detourInReply = regexp.MustCompile(phrase.AcrossASplit + `.* go on from (\d+-\d+)`)
 
 // entriesIn gives each ID in a reply as item 1, and any value as item 2.
 func entriesIn(encoded []byte) [][]string {
@@ -54,14 +64,14 @@ func packed(key, command string) []byte {
 }
 
 // onStream calls done if the command is saved.
-func (m *Machine) onStream(session uint32, key, command string, done func(entries [][]string)) {
+func (m *Machine) onStream(session uint32, key, command string, done func(entries [][]string, epoch string)) {
 	kind := record.OnStream
 	if strings.HasPrefix(command, "XADD") {
 		kind = record.AddEntry
 	}
 	m.Write(&order.Request{Ops: []record.Op{{Kind: kind, Key: []byte(key), Value: packed(key, command)}}, Session: session, Done: func(o order.Outcome) {
 		if o.Fate == order.Saved && done != nil {
-			done(entriesIn(o.Results[0].Old))
+			done(entriesIn(o.Results[0].Old), o.Epoch)
 		}
 	}})
 }
@@ -76,18 +86,27 @@ func (m *Machine) readStream(key, command string, done func(entries [][]string, 
 // startStreams adds them to the load, until the collections stop.
 func (w *World) startStreams() {
 	s := &w.streams
-	*s = streams{saved: map[string]string{}, delivered: map[string]bool{}, follows: map[string]string{}, lastSaved: map[uint64]string{}}
+	*s = streams{saved: map[string]string{}, delivered: map[string]bool{}, follows: map[string]string{}, lastSaved: map[uint64]string{}, places: map[string]place{}}
 	for _, m := range w.machines {
 		for _, key := range []string{wholeLog, cappedLog} {
-			f := &follower{m: m, key: key, got: map[string]bool{}}
-			s.followers = append(s.followers, f)
-			w.untilCollectionsStop(m, 200*time.Millisecond, func() { w.useStream(f) })
+			own := []*follower{newFollower(m, key, true)}
+			if key == wholeLog {
+				own = append(own, newFollower(m, key, false))
+			}
+			s.followers = append(s.followers, own...)
+			w.untilCollectionsStop(m, 200*time.Millisecond, func() { w.useStream(own) })
 		}
 	}
 }
 
-func (w *World) useStream(f *follower) {
-	switch s := &w.streams; w.rand.IntN(4) {
+func newFollower(m *Machine, key string, hasty bool) *follower {
+	return &follower{m: m, key: key, hasty: hasty, got: map[string]bool{}, ofEpoch: map[string]string{}}
+}
+
+// useStream takes the followers of one stream on one machine.
+func (w *World) useStream(followers []*follower) {
+	s, f := &w.streams, followers[0]
+	switch w.rand.IntN(4) {
 	case 0:
 		s.next++
 		value := strconv.Itoa(s.next)
@@ -97,24 +116,27 @@ func (w *World) useStream(f *follower) {
 		}
 		process := f.m.id
 		s.follows[value] = s.lastSaved[process]
-		f.m.onStream(w.rand.Uint32(), f.key, "XADD KEY * n "+value, func(added [][]string) {
+		f.m.onStream(w.rand.Uint32(), f.key, "XADD KEY * n "+value, func(added [][]string, epoch string) {
 			if id := added[0][1]; s.saved[id] != "" {
 				w.failf("streams: two entries have the ID %s", id)
 			} else {
-				s.saved[id], s.lastSaved[process] = value, value
+				s.saved[id], s.lastSaved[process], s.places[value] = value, value, place{epoch, id}
 			}
 		})
 	case 1:
 		w.consume(f.m, f.key, "COUNT 5 STREAMS KEY >")
 	default:
-		w.follow(f, 1+w.rand.IntN(20))
+		count := 1 + w.rand.IntN(20)
+		for _, f := range followers {
+			w.follow(f, count)
+		}
 	}
 }
 
 func (w *World) consume(m *Machine, key, options string) {
 	session := w.rand.Uint32()
 	m.onStream(session, key, "XGROUP CREATE KEY g 0 MKSTREAM", nil)
-	m.onStream(session, key, "XREADGROUP GROUP g c "+options, func(entries [][]string) {
+	m.onStream(session, key, "XREADGROUP GROUP g c "+options, func(entries [][]string, _ string) {
 		ack := "XACK KEY g"
 		for _, e := range entries {
 			w.streams.delivered[e[1]], ack = true, ack+" "+e[1]
@@ -131,7 +153,12 @@ func (w *World) follow(f *follower, count int) {
 	f.reads++
 	read, process, own := f.reads, f.m.id, w.streams.lastSaved[f.m.id]
 	f.m.readStream(f.key, fmt.Sprint("XREAD COUNT ", count, " STREAMS KEY ", cmp.Or(f.cursor, "0")), func(entries [][]string, reply stream.Reply) {
-		if reply.Refusal != "" {
+		if way := detourInReply.FindStringSubmatch(reply.Refusal); way != nil {
+			if f.hasty && read == f.reads {
+				f.cursor, f.wentAhead = way[1], true
+			}
+			return
+		} else if reply.Refusal != "" {
 			if process == f.process { // only a restart can leave its node without what the cursor stands for
 				w.failf("streams: after %s, the reader of %s on %s is refused: %s", f.cursor, f.key, f.m.ID, reply.Refusal)
 			}
@@ -145,8 +172,13 @@ func (w *World) follow(f *follower, count int) {
 			if f.got[value] || id <= f.cursor && f.key == wholeLog {
 				w.failf("streams: after %s, the reader of %s on %s got %s as %s; it had that already: %v", f.cursor, f.key, f.m.ID, value, id, f.got[value])
 			}
-			if earlier := w.streams.follows[value]; earlier != "" && !f.got[earlier] {
+			if earlier := w.streams.follows[value]; earlier != "" && !f.got[earlier] && !f.wentAhead {
 				w.failf("streams: the reader on %s got %s as %s, before its writer's %s", f.m.ID, value, id, earlier)
+			}
+			if at, known := w.streams.places[value]; known && at.id < f.ofEpoch[at.epoch] && !f.wentAhead {
+				w.failf("streams: the reader on %s got %s after %s, against the order of epoch %s", f.m.ID, at.id, f.ofEpoch[at.epoch], at.epoch)
+			} else if known {
+				f.ofEpoch[at.epoch] = at.id
 			}
 			if f.cursor, f.got[value], f.process = id, true, process; f.key == wholeLog && w.streams.saved[id] == "" {
 				w.streams.late++

@@ -3,11 +3,11 @@ package sim
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"atoll/internal/data/stream"
 	"atoll/internal/island/order"
 )
 
@@ -21,35 +21,35 @@ func (b bench) orderAfterACutMerge(padding int) string {
 	b.stillMerging("a-1", "b-1")
 	b.cutMergeShort()
 	b.runs("a-1", "XADD log * n E5")
-	inSplit := b.followed("a-1")
+	inSplit := b.followedOn("a-1")
 	b.Do("{do: heal}")
 	b.awaitMerge()
 	for _, node := range []string{"a-1", "b-1"} {
-		if got := b.followed(node); len(got) != 5 || slices.Index(got, "E2") > slices.Index(got, "E3") {
+		if got := b.followed(node); fmt.Sprint(got) != "[E1 E2 E3 E4 E5]" {
 			b.t.Errorf("after the merge, the reader on %s gets %v", node, got)
 		}
 	}
-	return fmt.Sprint(inSplit)
+	return inSplit
 }
 
 func TestACutMergeSwapsNoEntriesOfAWriterWithAShortBacklog(t *testing.T) {
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
-		if got := b.orderAfterACutMerge(1); got != "[E1 E2 E3 E4 E5]" {
+		if got := b.orderAfterACutMerge(1); got != "E1E2E3E4E5" {
 			b.t.Errorf("the reader got %s", got)
 		}
 	})
 }
 
-// Entry 3 waits for entry 2, and holds up no other writer's.
+// Entry 3 follows entry 2, and 4 follows 3. So the reader is told, and gets them if it goes on.
 func TestACutMergeSwapsNoEntriesOfAWriterWithALongBacklog(t *testing.T) {
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
-		if got := b.orderAfterACutMerge(8 << 10); got != "[E1 E4 E5]" {
+		if got := b.orderAfterACutMerge(8 << 10); got != "E1 and after an error E3E4E5" {
 			b.t.Errorf("the reader got %s", got)
 		}
 	})
 }
 
-// Here it is the host's side that has the backlog. Entry 2 must not follow that, or its own side could not give it until the heal.
+// Here it is the host's side that has the backlog. Entry 2 follows that, and its own side must still be able to give it.
 func TestACutMergeSwapsNoEntriesOnAWritersOwnSide(t *testing.T) {
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
 		b.Run(5 * time.Second)
@@ -61,22 +61,50 @@ func TestACutMergeSwapsNoEntriesOnAWritersOwnSide(t *testing.T) {
 			b.runs("a-1", "XADD log * n other")
 		})
 		b.runs("b-1", "XADD log * n E2")
-		if got := fmt.Sprint(b.followed("b-1")); got != "[E1 E2]" {
+		if got := b.followedOn("b-1"); got != "E1 and STALE" {
 			b.t.Errorf("in the merge, the reader got %s", got)
 		}
 		b.cutMergeShort()
 		b.runs("b-1", "XADD log * n E3")
-		got := fmt.Sprint(b.followed("b-1"))
+		got := b.followedOn("b-1")
 		b.Do("{do: heal}")
-		if got != "[E1 E2 E3]" {
+		if got != "E1 and after an error E2E3" {
 			b.t.Errorf("the reader got %s", got)
 		}
 	})
 }
 
+var numberedEntry = regexp.MustCompile(`E\d`)
+
 // followed lists the numbered entries that a reader gets from the start.
 func (b bench) followed(node string) []string {
-	return regexp.MustCompile(`E\d`).FindAllString(b.members(node, onLog("xread", "streams", "log", "0")), -1)
+	return numberedEntry.FindAllString(b.members(node, onLog("xread", "streams", "log", "0")), -1)
+}
+
+// followedOn is followed, to the end. The reader takes any detour.
+func (b bench) followedOn(node string) (story string) {
+	cursor := "0"
+	for range 20 {
+		var entries [][]string
+		var reply *stream.Reply
+		b.Machine(node).readStream("log", "XREAD COUNT 1 STREAMS KEY "+cursor, func(found [][]string, r stream.Reply) {
+			entries, reply = found, new(stream.ReadReply(r.Encode()))
+		})
+		if !b.RunUntil(commandLimit, func() bool { return reply != nil }) {
+			return story + " and no answer"
+		}
+		switch way := detourInReply.FindStringSubmatch(reply.Refusal); {
+		case way != nil:
+			cursor, story = way[1], story+" and after an error "
+		case reply.Withheld:
+			return story + " and STALE"
+		case len(entries) == 0:
+			return story
+		default:
+			cursor, story = entries[len(entries)-1][1], story+numberedEntry.FindString(string(reply.Encode()))
+		}
+	}
+	return story + " and so on"
 }
 
 // Their fetches take more than the link has room for. All are in one request, as from a pipeline.
@@ -105,7 +133,7 @@ func TestAnXAddThatWaitsForItsWritersEntriesIsNotRefused(t *testing.T) {
 	})
 }
 
-// The far keeper's entry is in a side run until that keeper has the backlog.
+// The far keeper's entry follows a backlog that this keeper lacks.
 func TestAMergeEndsOnlyOnceItsStreamsAreJoined(t *testing.T) {
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
 		b.Run(5 * time.Second)

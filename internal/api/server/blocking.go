@@ -68,7 +68,7 @@ func (c *conn) replyOrBlock(k *call) bool {
 	if c.attempt.blocks && awaitsMerge(k, c.out.Buf[c.attempt.start:]) && c.server.backend.Serving(c.now) && c.holdsToken() {
 		r, _ := stream.ParseReading(k.args)
 		refusal := string(bytes.TrimSpace(c.out.Buf[c.attempt.start+1:]))
-		if !slices.ContainsFunc(r.IDs, movesWithTheEnd) && !strings.Contains(refusal, phrase.NoKeeper) {
+		if !slices.ContainsFunc(r.IDs, movesWithTheEnd) && !strings.Contains(refusal, phrase.NoKeeper) && !strings.Contains(refusal, phrase.AcrossASplit) {
 			c.out.Buf = c.out.Buf[:c.attempt.start]
 			c.foundNothing(&r, slices.Repeat([]stream.Reply{{Lagging: true}}, len(r.Keys)))
 			c.blocking.refusal = refusal

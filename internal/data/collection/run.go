@@ -36,9 +36,10 @@ type View struct {
 	// Value is that of a member's row, and is valid until the next call.
 	Value func(name string) (_ []byte, ok bool)
 	// These are for a stream: its head, a row's state, and whether the copy may lack what some records have made of the key.
-	Head  *record.Head
-	Row   func(name string) record.State
-	Lacks func(frontier.Frontier) bool // may be nil if it cannot
+	Head   *record.Head
+	Row    func(name string) record.State
+	Lacks  func(frontier.Frontier) bool // may be nil if it cannot
+	Joined bool                         // its runs are known to be
 }
 
 type run struct {

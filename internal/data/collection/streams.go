@@ -11,11 +11,12 @@ import (
 
 // Stream is the key as a command on a stream sees it.
 func (v *View) Stream(key []byte, b *Budget, now int64) *stream.Rows {
-	rows := &stream.Rows{Index: v.Index, Key: key, Exists: v.Exists, Value: v.Value, Now: now, Work: b.Work, Bytes: b.Bytes}
+	rows := &stream.Rows{Index: v.Index, Key: key, Exists: v.Exists, Value: v.Value, Loose: !v.Joined, Now: now, Work: b.Work, Bytes: b.Bytes}
+	rows.SetBy = func(name string) frontier.Dot { return v.Row(name).SetBy() }
 	if !v.Exists {
 		return rows
 	}
-	rows.EndedAt = v.Head.StreamEndedAt()
+	rows.EndedAt, rows.Live = v.Head.StreamEndedAt(), v.Head.Live
 	if renewed := v.Head.Renewed(); len(renewed) > 0 {
 		rows.HasComeBack = func(name string) bool {
 			return slices.ContainsFunc(v.Head.Judge(record.TypeStream, v.Row(name), nil).Lives, func(birth frontier.Dot) bool { return slices.Contains(renewed, birth) })
@@ -39,7 +40,7 @@ func (v *View) holds(name string, onward bool) bool {
 	var logs frontier.Frontier
 	for _, r := range v.Row(name).Past() {
 		if onward {
-			r.Last = math.MaxInt64
+			r.First, r.Last = r.Last, math.MaxInt64
 		}
 		logs = logs.Add(r)
 	}

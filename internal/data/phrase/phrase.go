@@ -17,6 +17,9 @@ const (
 	FillingGap = "filling a gap"
 )
 
+// AcrossASplit is after STALE too. That refusal lasts as long as the split, so it names a way to go on.
+const AcrossASplit = "follow some that are across a split"
+
 // After ERR. Those that Redis has are in its words.
 const (
 	NoSnapshot     = "no such snapshot"

@@ -28,9 +28,9 @@ func (s *stream) mayRepeat(end, way ID) bool {
 
 // roots gives the tags of the first runs of all that an ID stands for.
 func (s *stream) roots(at ID) (tags []uint64) {
-	g, seen := s.graph(), map[uint64]ID{}
+	g, seen := s.graph(), newHad()
 	g.missed(at, seen, nil)
-	for tag := range seen {
+	for tag := range seen.upTo {
 		if r := g.byTag[tag]; r == nil || len(r.after) == 0 {
 			tags = append(tags, tag)
 		}
@@ -69,25 +69,60 @@ func (s *stream) lostPlace(why string) string {
 	return "ERR " + phrase.LostPlace + " of '" + string(s.Key) + "': " + why
 }
 
+// withhold refuses a read that has stopped short of some entries. It gives none, since a short page would pass for the end.
+// But in a split it gives what it has found, or the reader would be without those until the merge.
+func (s *stream) withhold(end ID, found bool) {
+	refusal := ""
+	if !s.Merges {
+		refusal = s.splitRefusal(end)
+	}
+	if refusal == "" || !found {
+		s.Reply = Reply{Refusal: refusal, Withheld: true, Lagging: !s.whole()}
+	}
+}
+
+// splitRefusal is for a reader from which entries are withheld, though no merge is bringing any. It is "" if that will end by itself.
+func (s *stream) splitRefusal(end ID) string {
+	from, r := []ID{end}, s.graph().byTag[end.tag()]
+	_, inReplay := s.replay(end.numbered(0))
+	if inReplay || r != nil && !r.ready {
+		return s.acrossSplit("0 and get some entries again")
+	} else if r == nil {
+		from, _ = s.tips()
+	}
+	for _, end := range from {
+		if way := s.detourFrom(end); way != (ID{}) && s.mayRepeat(end, way) {
+			return s.acrossSplit(way.String() + " and get some entries again")
+		} else if way != (ID{}) {
+			return s.acrossSplit(way.String() + " to get this side's first")
+		}
+	}
+	return ""
+}
+
+func (s *stream) acrossSplit(way string) string {
+	return "STALE entries of '" + string(s.Key) + "' " + phrase.AcrossASplit + ". Wait for the merge, or go on from " + way
+}
+
 // withholds reports whether the copy has entries that a reader at the end of its way has yet to be led to.
-// Those that a split keeps from their place do not count, since each side of one serves what it has.
+// The other side's do not count if a split keeps them from their place, since each side of one serves what it has.
 func (s *stream) withholds(end ID) bool {
-	if newest, _ := s.newest(); s.whole() && !newest.after(end) && s.countUnder(sideRow) == 0 {
+	if newest, _ := s.newest(); s.whole() && !s.Loose && !newest.after(end) {
 		return false
 	}
-	g, seen := s.graph(), map[uint64]ID{}
+	g, seen := s.graph(), newHad()
 	isPlace := g.byTag[end.tag()] != nil
 	if isPlace {
 		g.missed(end, seen, nil)
-	} else if part, ok := s.replay(end.numbered(0)); ok {
-		return s.Merges && !s.holdsUpTo(part.to)
+	} else if _, ok := s.replay(end.numbered(0)); ok {
+		return !s.whole()
 	}
 	return slices.ContainsFunc(g.all, func(r *run) bool {
-		had := later(seen[r.start.tag()], beforeRun(r.start.tag()))
+		had := later(seen.upTo[r.start.tag()], beforeRun(r.start.tag()))
 		if !isPlace {
 			had = s.lastUpTo(r.start.tag(), end)
 		}
 		id, has := first(s.inRun(had))
-		return has && (s.Merges || s.holdsUpTo(id) && !s.awaitsRows(id))
+		return has && (s.Merges || s.holdsUpTo(id) || s.holdsRunUpTo(id) && s.hasOpenLane(r))
 	})
 }

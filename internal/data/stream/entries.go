@@ -235,7 +235,7 @@ func (add *addition) run(s *stream) {
 	}
 	if !add.timed && !add.asked && !s.AppHasMore {
 		s.lacks(NoRows)
-	} else if !add.timed && (!add.asked || add.rough) { // a trim can be left to a later one, and the entry can wait; see sides.go
+	} else if !add.timed && (!add.asked || add.rough) { // a trim can be left to a later one, and the entry can wait; see waiting.go
 		s.lacks(UsefulRows)
 	}
 	if tail, ok := s.fields(tailRow, 1); ok {
@@ -262,7 +262,9 @@ func (add *addition) as(s *stream, id ID) {
 	}
 	s.Event, s.Grows, s.Added = record.EntryAdded, true, id
 	s.Put(id.name(), add.fields, record.ByWeight)
-	s.id(id)
+	if s.id(id); s.InLane {
+		s.putInLane(id)
+	}
 }
 
 // trimEvery is how many entries a rough trim may let pass. So few keep its request a short one for the host.
@@ -288,7 +290,6 @@ func unpackAdd(packed []byte) (_ addition, ok bool) {
 
 // OnlyAdds reports whether a packed XADD does right whichever entries its stream has.
 func OnlyAdds(packed []byte) bool {
-	_, packed = CutFollowed(packed)
 	add, _ := unpackAdd(packed)
 	return !add.timed && (!add.asked || add.rough)
 }

@@ -55,6 +55,15 @@ func (s *stream) group(name string) *group {
 	return nil
 }
 
+func (s *stream) groups() (all []*group) {
+	for _, name := range slices.Collect(s.under(groupRow, "")) {
+		if g := s.group(name); g != nil {
+			all = append(all, g)
+		}
+	}
+	return all
+}
+
 const groupFields = 4
 
 func groupFrom(name string, fields []string) *group {
@@ -137,33 +146,34 @@ func (s *stream) move(g *group, to ID) {
 	}
 }
 
-// undelivered yields a group's new entries, in order, twice each as giveSome wants them.
+// undelivered yields a group's new entries, in order, twice each as giveSome wants them. It notes the lane of each that it has found by one.
 // A run must be ready, unless the group has had all that the merge is bringing.
-func (s *stream) undelivered(g *group, hadAhead bool) iter.Seq2[ID, ID] {
+func (s *stream) undelivered(g *group, hadAhead bool, laneOf map[ID]string) iter.Seq2[ID, ID] {
 	return func(yield func(ID, ID) bool) {
 		for id := range s.restored(g) {
 			if !yield(id, id) {
 				return
 			}
 		}
-		var next []ID // of each run, the least last
-		goOn := func(at ID) {
-			if id, ok := first(s.heldAfter(at)); ok {
-				i, _ := slices.BinarySearchFunc(next, id, func(a, b ID) int { return b.compare(a) })
-				next = slices.Insert(next, i, id)
+		var heads []next
+		for _, id := range slices.Collect(s.firsts) {
+			r := s.graph().byTag[id.tag()]
+			for _, head := range s.nextOfRun(g, r, r.ready && !s.awaitsRows(id) || hadAhead && !s.Away) {
+				heads = addNext(heads, head)
 			}
 		}
-		for id := range s.firsts {
-			if r := s.graph().byTag[id.tag()]; r.ready && !s.awaitsRows(id) || hadAhead && !s.Away {
-				goOn(s.placeIn(g, id.tag()))
+		for len(heads) > 0 {
+			i := s.firstDue(heads)
+			head := heads[i]
+			if heads = slices.Delete(heads, i, i+1); head.lane != "" {
+				laneOf[head.id] = head.lane
 			}
-		}
-		for len(next) > 0 {
-			id := next[len(next)-1]
-			if next = next[:len(next)-1]; !yield(id, id) {
+			if !yield(head.id, head.id) {
 				return
 			}
-			goOn(id)
+			if head, ok := s.nextAfter(head.id, head.lane); ok {
+				heads = addNext(heads, head)
+			}
 		}
 	}
 }
@@ -193,8 +203,8 @@ func (r *Reading) deliverNew(s *stream) {
 	if g == nil {
 		return
 	}
-	lack := s.mayMiss(g)
-	given := s.giveSome(s.undelivered(g, s.AppHasMore && lack == NoRows), r.count, r.costOfEach(s))
+	lack, laneOf := s.mayMiss(g), map[ID]string{}
+	given := s.giveSome(s.undelivered(g, s.AppHasMore && lack == NoRows, laneOf), r.count, r.costOfEach(s))
 	if len(given) == 0 {
 		s.lacks(max(s.Missed, lack))
 	}
@@ -203,9 +213,11 @@ func (r *Reading) deliverNew(s *stream) {
 	}
 	marked := map[uint64]bool{}
 	for _, id := range slices.Backward(given) {
-		if !marked[id.tag()] {
+		if lane := laneOf[id]; lane != "" {
+			s.raise(g.laneMarkRow(lane, g.rounds[0]), id)
+		} else if !marked[id.tag()] {
 			marked[id.tag()] = true
-			s.noteGaps(g, id.tag(), given)
+			s.noteGaps(g, id.tag(), slices.DeleteFunc(slices.Clone(given), func(id ID) bool { return laneOf[id] != "" }))
 			s.raise(g.markRow(id.tag(), g.rounds[0]), id)
 		}
 		if r.noAck {

@@ -30,10 +30,14 @@ func (s *stream) added() uint64 {
 // lag counts the entries that a group has yet to deliver.
 func (s *stream) lag(g *group) (n int) {
 	for id := range s.firsts {
-		at := s.placeIn(g, id.tag())
-		n += s.search(id.tag(), func(ID, int) bool { return false }) - s.search(id.tag(), func(id ID, _ int) bool { return id.after(at) })
+		n += s.undeliveredIn(g, s.graph().byTag[id.tag()])
 	}
 	return n
+}
+
+// countAfter counts the entries of a run that come after one of its IDs.
+func (s *stream) countAfter(at ID) int {
+	return s.search(at.tag(), func(ID, int) bool { return false }) - s.search(at.tag(), func(id ID, _ int) bool { return id.after(at) })
 }
 
 func parseInfo(a *arguments) Command {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -177,12 +178,17 @@ func (s *stream) follow(cursor ID, count int) {
 			s.Refusal = s.unknownRefusal()
 			break
 		}
-	} else if len(s.giveSome(entries, count, 0)) > 0 || s.Cramped {
 		return
-	} else if stop.doubted != (ID{}) {
-		s.Refusal = s.renewedRefusal(stop.doubted)
-	} else {
-		s.Withheld = s.withholds(stop.at)
+	}
+	given := s.giveSome(entries, count, 0)
+	switch {
+	case s.Cramped || stop.full:
+	case stop.doubted != ID{}:
+		if len(given) == 0 {
+			s.Refusal = s.renewedRefusal(stop.doubted)
+		}
+	case s.withholds(stop.at):
+		s.withhold(stop.at, len(given) > 0)
 	}
 }
 
@@ -196,7 +202,7 @@ type stop struct {
 func (s *stream) following(at ID, isPlace bool, yield func(own, as ID) bool) stop {
 	if isPlace {
 		// A spent run need lead nowhere. Its reader has had none of the entries that are left.
-		if end := s.walk(at, yield); end.full || end.doubted != (ID{}) || !s.whole() || !s.isSpent(end.at) {
+		if end := s.walk(at, yield); end.full || end.doubted != (ID{}) || !s.isSpent(end.at) || !s.whole() && (s.Merges || s.keepsAnyOf(end.at)) {
 			return end
 		}
 		at = ID{}
@@ -206,6 +212,14 @@ func (s *stream) following(at ID, isPlace bool, yield func(own, as ID) bool) sto
 		return stop{at: at, full: ok}
 	}
 	return s.walk(id, yield)
+}
+
+// keepsAnyOf reports whether the copy has an entry that an ID stands for. A merge can bring the mark of a spent run ahead of the removals.
+func (s *stream) keepsAnyOf(at ID) bool {
+	return slices.ContainsFunc(s.graph().missed(at, newHad(), nil), func(part replay) bool {
+		id, has := first(s.inRun(part.from))
+		return has && !id.after(part.to)
+	})
 }
 
 // walk yields the entries from a place on.
@@ -218,10 +232,13 @@ func (s *stream) walk(at ID, yield func(own, as ID) bool) stop {
 					return stop{at: at, full: true}
 				}
 			}
-			if part.next = s.wayOn(at); part.next.after(at) && s.mayRepeat(at, part.next) {
+			if part.next = s.wayOn(at); part.next == (ID{}) && s.awaitsRows(at) { // it is on a detour already
+				part.next = s.detourFrom(at)
+			}
+			if part.next.after(at) && s.mayRepeat(at, part.next) {
 				return stop{at: at, doubted: part.next}
 			}
-		} else if !s.holdsUpTo(part.to) {
+		} else if !s.holdsRunUpTo(part.to) && !s.leadsToReady(part) {
 			return stop{at: at}
 		} else {
 			for id := range s.inRun(s.replayed(part, at)) {
@@ -237,6 +254,16 @@ func (s *stream) walk(at ID, yield func(own, as ID) bool) stop {
 		}
 		at = part.next
 	}
+}
+
+// leadsToReady reports whether the run at the end of a replay's way is.
+func (s *stream) leadsToReady(part replay) bool {
+	for ok := true; ok && part.next.after(part.start); part, ok = s.replay(part.next) {
+		if r := s.graph().byTag[part.next.tag()]; r != nil {
+			return r.ready
+		}
+	}
+	return false
 }
 
 // locate gives the place in the graph from which a cursor's reader goes on, or else the ID after which it starts.
@@ -266,19 +293,16 @@ func (s *stream) mintedHere(id ID) bool { return id.tag() == newTag(id.tag(), s.
 
 // firstHeldAfter is the first entry after any ID that stands for nothing that the copy lacks.
 func (s *stream) firstHeldAfter(bound ID) (found ID, ok bool) {
-	if bound == lastID {
-		return ID{}, false
-	} else if s.whole() {
-		return first(s.between(bound.next(), lastID, false))
-	}
-	found = lastID
+	var heads []next
 	for _, r := range s.graph().all {
-		id, has := first(s.inRun(s.lastUpTo(r.start.tag(), bound)))
-		if has && found.after(id) && s.holdsUpTo(id) && !s.isBarred(r) {
-			found = id
+		if id, has := first(s.inRun(s.lastUpTo(r.start.tag(), bound))); has && s.holdsUpTo(id) && !s.isBarred(r) {
+			heads = addNext(heads, next{id: id})
 		}
 	}
-	return found, found != lastID
+	if len(heads) == 0 {
+		return ID{}, false
+	}
+	return heads[s.firstDue(heads)].id, true
 }
 
 // heldAfter is inRun, up to any gap that a merge may yet fill.
@@ -286,7 +310,7 @@ func (s *stream) heldAfter(at ID) iter.Seq[ID] {
 	return func(yield func(ID) bool) {
 		number := at.number()
 		for id := range s.inRun(at) {
-			if id.number() != number+1 && !s.whole() && !s.Holds(id.name(), false) || !yield(id) {
+			if id.number() != number+1 && !s.whole() && !s.Holds(id.name(), false) && !s.holdsAll(s.graph().byTag[id.tag()]) || !yield(id) {
 				return
 			}
 			number = id.number()

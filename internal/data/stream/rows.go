@@ -20,12 +20,12 @@ const (
 	lateRow    = "late "   // and its start; see replay
 	endRow     = "end "    // and a tag: a mark at the run's last entry, once that has been removed
 	tailRow    = "tail"    // the start of the newest run, and who may add to it. Every stream has one
-	sideRow    = "tail "   // and a ticket: the same for a side run, and its keeper; see sides.go
+	laneRow    = "lane "   // and a tag; see lanes.go
 	deletedRow = "deleted" // a mark at the greatest ID that XDEL has removed
 	groupRow   = "group "  // and its name; see group
 	ofGroup    = "of "     // and a group's packed name with any generation, and then one of these:
 
-	readRow     = "read "     // and a tag and any round: a mark at the last entry of that run which the group has had
+	readRow     = "read "     // and a tag or a lane, and any round: a mark at its last entry which the group has had
 	pendingRow  = "pending "  // and an entry's name; see delivery
 	consumerRow = "consumer " // and its name: when it was last seen, and when it last got an entry
 	closedRow   = "closed"    // see generations.go. It sorts first, so a restore brings it before the rows that it closes
@@ -91,14 +91,16 @@ type Rows struct {
 	Exists bool
 	// Value is that of a row, and is valid until the next call.
 	Value func(name string) (_ []byte, ok bool)
+	SetBy func(name string) frontier.Dot // the last write or delete of a row, even a hidden one
 	// Holds is nil if the copy has all the rows that its head names. Otherwise it reports whether the copy has
-	// those from the log that wrote one row: up to that row, or onward too.
+	// those from the log that wrote one row: up to that row, or else from it onward.
 	Holds   func(name string, onward bool) bool
 	Lacks   func(frontier.Frontier) bool // if Holds is set: the copy lacks what some records have made of the key
 	Merges  bool                         // a merge is bringing some of those
 	EndedAt int64                        // streams that were deleted, or have expired, gave IDs up to that time
 	// HasComeBack reports whether a renewal has brought back a row that some island had hidden. It is nil if none has.
 	HasComeBack func(name string) bool
+	Loose       bool // its graph may have forked
 	Now         int64
 
 	// The command may look at so many rows, and give so many bytes. So many others after it want a share.
@@ -108,22 +110,21 @@ type Rows struct {
 
 	// The rest is for a write.
 	Put        func(name string, value []byte, how record.Merging) // with nil, it deletes. The Index and Value then show that
-	SetBy      func(name string) frontier.Dot                      // the last write or delete of a row, even a hidden one
 	Everywhere func(name string) bool                              // for Tend: every copy has that row, and all that its writer had
 	Removable  int                                                 // if not 0, a removal that may stop short does so after so many rows
 	Hidden     func(name string) bool                              // for Tend: that row has gone with an earlier stream, and may yet be restored
 	Written    func(name string) bool                              // for Tend: that row has a value or a delete
 	Log        uint64                                              // names the host's
-	Epoch      uint64                                              // and its epoch
+	Live       frontier.Frontier                                   // the records that the head names
+	Lacked     frontier.Frontier                                   // those of them whose rows the host may be without
 	Since      uint64                                              // an earlier stream under this key may have given IDs up to that time
 	Side       Side                                                // for an XADD
-	Merging    func(keeper uint64) bool                            // for Tend: a merge has yet to bring that one some records
+	Merging    bool                                                // for an XADD: a merge has yet to bring some keeper some records
 	Seed       uint64                                              // differs for each command in the mesh
 	Behind     bool                                                // a merge has yet to bring some rows. Even so, Value is right for those of groups
 	Away       bool                                                // if it is Behind: a split holds others back
 	AppHasMore bool                                                // if it is Behind: the app's own node has some of those rows
 	Sampled    bool                                                // if it is Behind: it has the last entry of each run, whatever it lacks before those
-	Loose      bool                                                // its graph may have forked
 	Coming     func(name string) bool                              // if it is Behind: the merge may change that row
 
 	// Removed reports, if it is Behind, whether a merge is bringing the removal of an entry.
@@ -145,7 +146,8 @@ type Outcome struct {
 	Event    record.Event // if it has written anything
 	Added    ID           // by an XADD
 	Gave     []ID         // the entries that a group has delivered or claimed
-	Forked   bool         // it has met a side run, so the next may not simply follow it
+	InLane   bool         // it has put that entry in one, so the next may not simply follow it
+	Joined   bool         // for Tend: it has begun a run
 	Looked   int          // at so many rows
 	Awaited  int          // for Tend: so many rows can go once the floor has risen
 	Grows    bool         // a full store must refuse it
@@ -171,7 +173,7 @@ func IsGroups(name string) bool {
 
 // Copied is the value of a row in a copy of its stream.
 func Copied(name string, value []byte) []byte {
-	if name == tailRow || strings.HasPrefix(name, sideRow) { // no host may add to a run that has gone on since
+	if name == tailRow { // no host may add to a run that has gone on since
 		return []byte{}
 	}
 	return value
@@ -322,7 +324,7 @@ func StartOf(name string) string {
 func Loaded(name string, value []byte) (_ []byte, problem string) {
 	kind, _, _ := strings.Cut(name, " ")
 	switch fields := Unpack(value); {
-	case kind == tailRow, name == deletedRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == groupRow, kind+" " == ofGroup:
+	case kind == tailRow, name == deletedRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == laneRow, kind+" " == groupRow, kind+" " == ofGroup:
 	case !named(name).minted() || named(name).name() != name || named(name).ms > maxTime:
 		return nil, "a stream takes only the IDs that Atoll has given"
 	case len(fields) == 0 || len(fields)%2 != 0 || len(value) > MaxEntryBytes:

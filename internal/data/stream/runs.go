@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"encoding/hex"
 	"iter"
 	"math/bits"
 	"math/rand/v2"
@@ -12,27 +13,38 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
 )
 
 // A run is some entries that one log has added to a stream, one after another. Each run begins after the ends of
-// up to two others, so the runs make a graph, which forks at a split and is joined again after the merge.
+// others, so the runs make a graph, which forks at a split and is joined again after the merge.
 // An ID thus stands for a set: its own run so far, and all that came before that in the graph.
 type run struct {
 	start  ID     // beforeRun, if its row is missing
 	listed bool   // it has its row. Another island's DEL can leave entries without one
 	before uint64 // how many entries were added before it
 	after  []link
-	waits  bool // see sides.go
-	needs  frontier.Frontier
+	waits  bool              // see waiting.go
+	needs  frontier.Frontier // if it waits: the records that it follows
+	had    frontier.Frontier // those of the stream that its host had, if it could tell
 
 	// These are set in a graph.
-	last  ID   // the last that it is known to have given
-	spent bool // neither it nor any before it has an entry left
-	ready bool // the copy has all that came before it
+	last   ID   // the last that it is known to have given
+	spent  bool // neither it nor any before it has an entry left
+	ready  bool // the copy has all that came before it
+	linked ID   // the last of its IDs that a ready run follows, so the copy has it that far
 }
 
 // A link leads a reader from the end of a run to a later one: to its start, or to the first replay on the way.
-type link struct{ end, via ID }
+type link struct {
+	end, via ID
+	stray    bool // the later run has taken in that run's entries, but not those before it. No way leads on
+}
+
+// strayMark stands for the way of such a link.
+const strayMark = "stray"
+
+func (l link) leadsOn() bool { return l.via != ID{} }
 
 // A replay gives the entries of part of a run, which its readers have missed, second IDs:
 // each entry's number, under the replay's own time and tag.
@@ -47,12 +59,30 @@ const (
 	maxForgotten = 200 // runs at once, so that their rows fit a batch
 )
 
+// These start the last two fields of a run's row, which list records.
+const hadMark, waitsMark = "has", "waits"
+
+func recordsField(mark string, records frontier.Frontier) string {
+	return mark + hex.EncodeToString(records.Append(nil))
+}
+
+func recordsIn(field, mark string) (records frontier.Frontier, ok bool) {
+	digits, ok := strings.CutPrefix(field, mark)
+	if b, _ := hex.DecodeString(digits); ok && len(b) > 0 {
+		records = frontier.Read(wire.NewReader(b))
+	}
+	return records, ok
+}
+
 func (s *stream) run(start ID) *run {
 	fields, ok := s.fields(runRow+start.name(), 1)
 	r := &run{start: start, listed: ok, before: number(fields[0])}
-	r.needs, r.waits = needsIn(fields[len(fields)-1])
+	if needs, waits := recordsIn(fields[len(fields)-1], waitsMark); waits {
+		r.needs, r.waits, fields = needs, true, fields[:max(len(fields)-1, 1)]
+	}
+	r.had, _ = recordsIn(fields[len(fields)-1], hadMark)
 	for fields = fields[1:]; len(fields) > 1; fields = fields[2:] {
-		r.after = append(r.after, link{named(fields[0]), named(fields[1])})
+		r.after = append(r.after, link{named(fields[0]), named(fields[1]), fields[1] == strayMark})
 	}
 	return r
 }
@@ -176,19 +206,34 @@ func (s *stream) addRun(r *run) {
 	if r.spent = s.isSpent(r.last); r.spent || s.whole() {
 		r.ready = true
 	} else if r.listed {
-		r.ready = s.isShared(runRow+r.start.name()) && !slices.ContainsFunc(r.after, func(l link) bool { return !s.holdsUpTo(l.end) })
+		r.ready = s.hasAllThatItsHostHad(r) || !slices.ContainsFunc(r.after, func(l link) bool { return !s.holdsUpTo(l.end) && !(l.stray && s.holdsRunUpTo(l.end)) })
 	} else if id, ok := first(s.inRun(r.start)); ok {
 		r.ready = s.Holds(id.name(), false)
 	}
+	for _, l := range r.after {
+		if earlier := g.byTag[l.end.tag()]; r.ready && earlier != nil {
+			earlier.linked = later(earlier.linked, l.end)
+		}
+	}
+}
+
+// hasAllThatItsHostHad stays true when the other side's trim comes ahead of its backlog, and leaves no trace of where a run had got to.
+func (s *stream) hasAllThatItsHostHad(r *run) bool {
+	return len(r.had) > 0 && !s.Lacks(r.had) && s.Holds(runRow+r.start.name(), false)
 }
 
 // holdsUpTo reports whether the copy has all that an ID stands for. In a merge, new entries come ahead of the backlog.
 func (s *stream) holdsUpTo(at ID) bool {
+	return s.whole() || s.holdsRunUpTo(at) && s.runs.byTag[at.tag()].ready
+}
+
+// holdsRunUpTo is holdsUpTo, for the ID's own run only.
+func (s *stream) holdsRunUpTo(at ID) bool {
 	if s.whole() {
 		return true
 	}
 	r := s.graph().byTag[at.tag()]
-	return r != nil && r.ready && (s.holdsAll(r) || !at.after(s.reach(r)))
+	return r != nil && (s.holdsAll(r) || !at.after(s.reach(r)))
 }
 
 func (s *stream) holdsAll(r *run) bool {
@@ -206,19 +251,18 @@ func (s *stream) reach(r *run) ID {
 	gap := s.search(tag, func(id ID, rank int) bool {
 		return rank >= unheld && id.number()-held.number() != uint64(rank-unheld+1)
 	})
-	reach, endName := s.sharedUpTo(s.before(tag, gap)), endRow+decimal(tag)
+	reach, endName := s.before(tag, gap), endRow+decimal(tag)
 	if end, ok := s.mark(endName); ok && s.Holds(endName, false) && s.Holds(end.name(), false) { // its row has kept the entry's record, or is under the floor
 		reach = later(reach, end)
 	}
-	return later(reach, r.start)
+	return slices.MaxFunc([]ID{reach, r.linked, s.reachOfLanes(r), r.start}, ID.compare)
 }
 
-// tips gives the ends of the ready runs that no ready run follows. Those of runs that wait come apart, the earliest first.
-// It takes no account of the runs that have some starts.
-func (s *stream) tips(open []ID) (tips, waiting []ID) {
+// tips gives the ends of the ready runs that no ready run follows. Those of runs that need wait no longer come apart, the earliest first.
+func (s *stream) tips() (tips, waiting []ID) {
 	followed := map[uint64]ID{}
 	for _, r := range slices.Backward(s.graph().all) {
-		if !r.ready || slices.Contains(open, r.start) {
+		if !r.ready {
 			continue
 		}
 		switch end := s.reach(r); {
@@ -237,19 +281,36 @@ func (s *stream) tips(open []ID) (tips, waiting []ID) {
 	return tips, waiting
 }
 
-// missed gives, in order, the parts of what an ID stands for that are not in seen. It adds them there.
-func (g *graph) missed(at ID, seen map[uint64]ID, parts []replay) []replay {
-	from, met := seen[at.tag()]
-	if seen[at.tag()] = later(from, at); !met {
-		from = beforeRun(at.tag())
-		for i, r := 0, g.byTag[at.tag()]; r != nil && i < len(r.after); i++ {
-			parts = g.missed(r.after[i].end, seen, parts)
-		}
-	}
-	if at.number() > from.number() {
+// A had is the entries that a reader has had.
+type had struct {
+	upTo    map[uint64]ID   // of each run
+	entered map[uint64]bool // it has had all that comes before these runs too
+}
+
+func newHad() had { return had{map[uint64]ID{}, map[uint64]bool{}} }
+
+// add takes in a run up to an ID, and appends what is new of that to parts.
+func (h had) add(at ID, parts []replay) []replay {
+	from := later(h.upTo[at.tag()], beforeRun(at.tag()))
+	if h.upTo[at.tag()] = later(from, at); at.number() > from.number() {
 		parts = append(parts, replay{from: from, to: at})
 	}
 	return parts
+}
+
+// missed gives, in order, the parts of what an ID stands for that are not in seen. It adds them there.
+func (g *graph) missed(at ID, seen had, parts []replay) []replay {
+	if r := g.byTag[at.tag()]; r != nil && !seen.entered[at.tag()] {
+		seen.entered[at.tag()] = true
+		for _, l := range r.after {
+			if l.stray {
+				parts = seen.add(l.end, parts)
+			} else {
+				parts = g.missed(l.end, seen, parts)
+			}
+		}
+	}
+	return seen.add(at, parts)
 }
 
 // mint gives a start that is above all IDs, with a tag of its own.
@@ -263,14 +324,21 @@ func (s *stream) mint() ID {
 	}
 }
 
-// begin starts a run of this host's, after up to two tips. The readers of each get what only the other has on the way.
-func (s *stream) begin(tips ...ID) ID {
-	g, r := s.graph(), &run{listed: true}
-	ways := make([][]replay, len(tips))
-	for i := 0; i < len(tips) && len(tips) == 2; i++ {
-		seen := map[uint64]ID{}
+// begin starts a run of this host's, after some tips. The readers of each get what only the others have on the way.
+func (s *stream) begin(tips ...ID) ID { return s.beginAs(&run{}, tips, nil) }
+
+// beginAs is begin for any kind of run. The readers also get the runs of some strays, up to those.
+func (s *stream) beginAs(r *run, tips, strays []ID) ID {
+	g, ways := s.graph(), make([][]replay, len(tips))
+	for i := 0; i < len(tips) && len(tips)+len(strays) > 1; i++ {
+		seen := newHad()
 		g.missed(tips[i], seen, nil)
-		ways[i] = g.missed(tips[1-i], seen, nil)
+		for _, other := range tips {
+			ways[i] = g.missed(other, seen, ways[i])
+		}
+		for _, stray := range strays {
+			ways[i] = seen.add(stray, ways[i])
+		}
 		for j := range ways[i] {
 			ways[i][j].start = s.mint()
 		}
@@ -278,14 +346,19 @@ func (s *stream) begin(tips ...ID) ID {
 	if len(tips) == 0 {
 		g.top = later(g.top, ID{ms: s.Since})
 	}
-	r.start = s.mint()
+	if r.start, r.listed = s.mint(), true; !s.Behind { // a parcel's rows are here before its records count as held
+		r.had = s.Live.Minus(s.Lacked)
+	}
 	for i, tip := range tips {
 		next, before := r.start, g.byTag[tip.tag()].before+tip.number()
 		for _, part := range slices.Backward(ways[i]) {
 			s.put(lateRow+part.start.name(), part.from.name(), part.to.name(), next.name())
 			next, before = part.start, before+part.to.number()-part.from.number()
 		}
-		r.after, r.before = append(r.after, link{tip, next}), max(r.before, before)
+		r.after, r.before = append(r.after, link{end: tip, via: next}), max(r.before, before)
+	}
+	for _, stray := range strays {
+		r.after = append(r.after, link{end: stray, stray: true})
 	}
 	s.putRun(r)
 	return r.start
@@ -295,31 +368,35 @@ func (s *stream) begin(tips ...ID) ID {
 func (s *stream) putRun(r *run) {
 	fields := []string{decimal(r.before)}
 	for _, l := range r.after {
-		fields = append(fields, l.end.name(), l.via.name())
+		via := l.via.name()
+		if l.stray {
+			via = strayMark
+		}
+		fields = append(fields, l.end.name(), via)
 	}
-	if r.waits {
-		fields = append(fields, waitsField(r.needs))
+	if fields = append(fields, recordsField(hadMark, r.had)); r.waits {
+		fields = append(fields, recordsField(waitsMark, r.needs))
 	}
 	s.put(runRow+r.start.name(), fields...)
 	s.addRun(r)
 }
 
-func (s *stream) putTail(start ID) { s.put(tailRow, start.name(), s.owner(s.Log)) }
+func (s *stream) putTail(start ID) { s.put(tailRow, start.name(), s.owner()) }
 
-// owner differs for another log or epoch, and for a copy of the stream under another key.
-func (s *stream) owner(of uint64) string { return decimal(xxh3.HashSeed(s.Key, of)) }
+// owner differs for another log, and for a copy of the stream under another key.
+func (s *stream) owner() string { return decimal(xxh3.HashSeed(s.Key, s.Log)) }
 
-// mainRun is the one that this host may add to outside a merge, or nil.
+// mainRun is the one that this host may add to, or nil.
 func (s *stream) mainRun() *run {
-	if tail, _ := s.fields(tailRow, 2); tail[1] == s.owner(s.Log) {
+	if tail, _ := s.fields(tailRow, 2); tail[1] == s.owner() {
 		return s.run(named(tail[0]))
 	}
 	return nil
 }
 
 // unite joins the tips, and gives the one that is left, if any. Those that began alike go first, which spares their readers any doubt.
-func (s *stream) unite(open []ID) (tips, waiting []ID) {
-	tips, waiting = s.tips(open)
+func (s *stream) unite() (tips, waiting []ID) {
+	tips, waiting = s.tips()
 	for len(tips) > 1 {
 		i, j := s.alike(tips)
 		joined := s.begin(tips[i], tips[j])
@@ -364,7 +441,7 @@ func (s *stream) forget(tip ID) {
 			needed[r.after[i].end.tag()] = true
 		}
 	}
-	groups := slices.Collect(s.under(groupRow, ""))
+	groups := s.groups()
 	drop := func(name string) {
 		if s.has(name) {
 			s.delete(name)
@@ -377,12 +454,10 @@ func (s *stream) forget(tip ID) {
 			}
 		}
 		tag := decimal(r.start.tag())
-		for _, name := range groups {
-			if g := s.group(name); g != nil {
-				drop(g.gapsRow(r.start.tag()))
-				for _, round := range g.rounds {
-					drop(g.markRow(r.start.tag(), round))
-				}
+		for _, g := range groups {
+			drop(g.gapsRow(r.start.tag()))
+			for _, round := range g.rounds {
+				drop(g.markRow(r.start.tag(), round))
 			}
 		}
 		if drop(runRow + r.start.name()); !needed[r.start.tag()] {
@@ -415,17 +490,25 @@ func (g *graph) beforeTheRest(some []*run) []*run {
 func Tend(rows *Rows) (_ *Outcome, tip uint64) {
 	outcome := Command(func(s *stream) {
 		s.lacks(NoRows)
-		open, known := s.closeSides(), len(s.graph().all)
-		for _, end := range s.uniteAll(open) {
-			if tip = end.tag(); len(s.graph().all) > known {
+		known := len(s.graph().all)
+		tips, isHeldBack := s.uniteAll(), s.isHeldBack()
+		if isHeldBack {
+			s.keepDetour(tips)
+		}
+		if s.Joined = len(s.graph().all) > known; isHeldBack {
+			return
+		}
+		for _, end := range tips {
+			if tip = end.tag(); s.Joined {
 				s.putTail(end)
 			}
-			if s.whole() && s.countUnder(sideRow) == 0 {
+			if s.whole() {
 				s.forget(end)
 			}
 		}
 		if s.whole() {
 			s.sweepGroups()
+			s.sweepLanes()
 		}
 	}).on(rows)
 	return outcome, tip
@@ -438,5 +521,5 @@ func Loosens(name string, exists, contested bool, tip uint64) bool {
 	} else if tag, ok := strings.CutPrefix(name, endRow); ok {
 		return number(tag) != tip
 	}
-	return strings.HasPrefix(name, runRow) || strings.HasPrefix(name, sideRow) || (!exists || contested) && strings.HasPrefix(name, groupRow) || strings.HasSuffix(name, " "+closedRow)
+	return strings.HasPrefix(name, runRow) || (!exists || contested) && strings.HasPrefix(name, groupRow) || strings.HasSuffix(name, " "+closedRow)
 }

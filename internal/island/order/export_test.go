@@ -3,6 +3,7 @@ package order
 import (
 	"slices"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/storage/store"
@@ -54,7 +55,7 @@ func (s Site) Run(now int64, node record.Writer, ops []record.Op) bool {
 // Tidy does the chores that follow a merge.
 func (s Site) Tidy(now int64) {
 	for range 2 {
-		streams, _ := new(store.Tidier).NextStreams(s.Store(), 100)
+		streams := new(store.Tidier).NextStreams(s.Store(), 100, collection.Budget{}).Ops
 		if ops := append(streams, s.site.chores(new(record.Holders))...); len(ops) > 0 {
 			s.Run(now, 0, ops)
 		}

@@ -13,21 +13,21 @@ import (
 // A holding is what a request's keeper has of one collection. In a merge, that can be less than its host has.
 // A step with none is from a keeper that has all that its epoch's opening names, and no more.
 type holding struct {
-	keeper record.Writer
 	held   frontier.Frontier // of the logs that may have written the collection
 	spared frontier.Frontier // it lacks these records, but they have not changed the collection, or are gone for good
+	shown  frontier.Frontier // it lacks these, but the app's node has had them from another keeper
 	// members has all its rows that the listed records may have removed. It sends them once; see shown.go.
 	listed  frontier.Frontier
 	members [][]byte
 }
 
 func (h *holding) append(b []byte) []byte {
-	b = h.listed.Append(h.spared.Append(h.held.Append(wire.AppendFixed(b, uint64(h.keeper)))))
+	b = h.listed.Append(h.spared.Append(h.held.Append(h.shown.Append(b))))
 	return wire.AppendList(b, h.members, func(row, b []byte) []byte { return wire.AppendBytes(b, row) })
 }
 
 func readHolding(r *wire.Reader) *holding {
-	h := &holding{keeper: record.Writer(r.Fixed()), held: frontier.Read(r), spared: frontier.Read(r), listed: frontier.Read(r)}
+	h := &holding{shown: frontier.Read(r), held: frontier.Read(r), spared: frontier.Read(r), listed: frontier.Read(r)}
 	if h.members = wire.ReadList(r, (*wire.Reader).Bytes); slices.ContainsFunc(h.members, func(row []byte) bool { return !record.IsRow(row) }) {
 		r.Fail()
 	}
@@ -48,8 +48,11 @@ func heldKey(op *record.Op) []byte {
 }
 
 // holdingFor is nil for an op that does not depend on that. hostLacks says that the keeper has records which its host may not.
-func (q *Requester) holdingFor(op *record.Op, hostLacks bool) *holding {
-	s, merging := q.current, hostLacks || len(q.unmerged) > 0
+func (q *Requester) holdingFor(op *record.Op, shown frontier.Frontier, hostLacks bool) *holding {
+	if len(shown) > 0 {
+		shown = shown.Minus(q.Replica.Held()).Minus(q.current.own)
+	}
+	s, merging := q.current, hostLacks || len(q.unmerged) > 0 || len(shown) > 0
 	switch {
 	case op.Kind == record.AddEntry && merging:
 	case op.Kind != record.OnStream && !readsRows(op), record.IsRow(op.Key), !merging && s.named.Covers(q.Replica.Seen()):
@@ -57,7 +60,7 @@ func (q *Requester) holdingFor(op *record.Op, hostLacks bool) *holding {
 	}
 	key := heldKey(op)
 	named := q.Replica.Store().State(key).Past().Union(q.unmerged)
-	h := &holding{keeper: q.Floors.Own, held: q.Replica.Held().Intersect(wholeLogs(named.Union(s.own)))}
+	h := &holding{shown: shown, held: q.Replica.Held().Intersect(wholeLogs(named.Union(s.own)))}
 	unheld := named.Minus(h.held).Minus(s.own)
 	coming, away := q.Lacks(key, unheld)
 	h.spared = unheld.Minus(coming).Minus(away)

@@ -92,6 +92,10 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 				return s.shownValue(&head, record.AppendRowKey(nil, head.Type, key, name))
 			}
 			v.Row = func(name string) record.State { return s.Latest(record.AppendRowKey(nil, head.Type, key, name)) }
+			if head.Type == record.TypeStream { // a reader must not pass what a split holds back
+				_, away := s.lacked(key, &head)
+				v.Lacks = lacksAnyOf(away)
+			}
 			if v.Index = s.draftOf(key, &head).Index; !s.mayRead(key, state, &head) || !s.renames(st) && !s.show(q, key, &head) {
 				v.Status = collection.Unsettled
 			}

@@ -26,6 +26,8 @@ type Request struct {
 	Carried []record.State
 	// Follows is what the app's side of a merge has written, and this node may lack. Even a plain SET must come after that.
 	Follows frontier.Frontier
+	// Shown is what the app's node has had from other keepers. Only a request that may add to a stream needs it.
+	Shown frontier.Frontier
 	// Brings is records whose whole effect on its keys is in Carried, so the host need not ask for that.
 	Brings frontier.Frontier
 	// Session tells the Writer's sessions apart. Requests keep their order within each Lane.

@@ -10,7 +10,6 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
-	"atoll/internal/data/stream"
 	"atoll/internal/island/credit"
 	"atoll/internal/storage/replica"
 )
@@ -50,7 +49,6 @@ type Requester struct {
 	open, openBytes int // unanswered requests
 	Floors          Floors
 	offsite         offsite
-	LastEntries     stream.LastEntries
 
 	sender
 	now     time.Duration // of the last Step
@@ -181,11 +179,6 @@ func (q *Requester) answerFrom(now time.Duration, c *call, o Outcome, batch fron
 			q.allowances.saved += c.size
 		} else {
 			q.relist(c.Ops)
-		}
-		for key, reply := range AddedEntries(c.Ops, o) {
-			if c.Writer == q.Floors.Own {
-				q.LastEntries.Note(key, reply)
-			}
 		}
 		q.Floors.Note(c.cameAt, q.now, c.session(), c.Ops, o)
 		if !q.offsite.hold(now, c.Request, o, batch) {

@@ -232,12 +232,9 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {
 	b := wire.AppendUint(make([]byte, 0, c.size), uint64(len(c.Ops)))
 	for i := range c.Ops {
-		st := step{op: c.Ops[i], writer: c.Writer, holding: q.holdingFor(&c.Ops[i], merging)}
+		st := step{op: c.Ops[i], writer: c.Writer, holding: q.holdingFor(&c.Ops[i], c.Shown, merging)}
 		if st.op.Pace = record.BySize; st.op.Kind == record.Guard {
 			q.addNotes(&st.op, merging)
-		}
-		if st.op.Kind == record.AddEntry && c.Writer == q.Floors.Own {
-			st.op.Value = q.LastEntries.Follow(st.op.Key, st.op.Value)
 		}
 		if c.Carried != nil {
 			st.carried = c.Carried[i]

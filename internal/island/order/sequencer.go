@@ -74,7 +74,7 @@ type sequencer struct {
 	// Held, which may be nil, gives the records that the store has.
 	Held func() frontier.Frontier
 	// Merging, which may be nil, reports whether a merge has yet to bring a keeper some records.
-	Merging func(keeper record.Writer) bool
+	Merging func() bool
 	// Forgone, which may be nil, gives those that are out of the island or have been written off.
 	Forgone func(key []byte, records frontier.Frontier) frontier.Frontier
 	// Torn must be set before a request that reads several keys.

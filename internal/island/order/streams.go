@@ -1,8 +1,6 @@
 package order
 
 import (
-	"iter"
-
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -21,19 +19,18 @@ const maxStreamEnds = 1 << 12
 // runOnStream runs an AddEntry or an OnStream.
 func (s *sequencer) runOnStream(st *step) record.Result {
 	end, isWhole := s.streamEnds[string(st.op.Key)], true
-	after, command := stream.CutFollowed(st.op.Value)
 	result, outcome := s.inStream(st, func(o *opened) *stream.Outcome {
-		if st.op.Kind == record.AddEntry && end != nil && (st.holding == nil || len(s.lackedBy(st.holding, o.head.Live)) == 0) && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
+		if st.op.Kind == record.AddEntry && end != nil && (st.holding == nil || len(s.missedBy(st.holding, o.head.Live)) == 0) && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
 			put := func(name string, value []byte, how record.Merging) { s.putRow(st, name, value, how) }
-			if outcome := stream.AddNext(command, end.id, &stream.Rows{Now: s.clock.Now, Bytes: MaxToldBytes, Put: put}); outcome != nil {
+			if outcome := stream.AddNext(st.op.Value, end.id, &stream.Rows{Now: s.clock.Now, Bytes: MaxToldBytes, Put: put}); outcome != nil {
 				return outcome
 			}
 		}
 		_, rows := s.rowsOf(st, o.head)
-		isWhole, rows.Side.After = rows.Holds == nil && !rows.Behind, after
-		return stream.Run(command, rows)
+		isWhole = rows.Holds == nil && !rows.Behind
+		return stream.Run(st.op.Value, rows)
 	})
-	if isWhole && outcome != nil && outcome.Added != (stream.ID{}) && !outcome.Forked {
+	if isWhole && outcome != nil && outcome.Added != (stream.ID{}) && !outcome.InLane {
 		if end == nil {
 			if end = new(streamEnd); s.streamEnds == nil || len(s.streamEnds) >= maxStreamEnds {
 				s.streamEnds = map[string]*streamEnd{}
@@ -64,21 +61,9 @@ func (s *sequencer) showEntries(st *step, ids []stream.ID) {
 	}
 }
 
-// AddedEntries yields the key and the reply of each XADD that a request has saved.
-func AddedEntries(ops []record.Op, o Outcome) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, reply []byte) bool) {
-		for i := range min(len(ops), len(o.Results)) {
-			if ops[i].Kind == record.AddEntry && o.Fate == Saved && !yield(ops[i].Key, o.Results[i].Old) {
-				return
-			}
-		}
-	}
-}
-
 func (s *sequencer) tendStream(st *step) record.Result {
 	result, _ := s.inStream(st, func(o *opened) *stream.Outcome {
 		v, rows := s.rowsOf(st, o.head)
-		rows.Merging = func(keeper uint64) bool { return s.Merging != nil && s.Merging(record.Writer(keeper)) }
 		outcome, _ := v.Tend(rows, s.turns.under)
 		return outcome
 	})
@@ -129,21 +114,23 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		draft, w = s.draftOf(key, &head), s.wholeness(key, &head)
 	}
 	v := s.viewOfStream(st, &head, draft, w)
-	var side stream.Side
-	if st.op.Kind == record.AddEntry {
-		side = s.sideOf(st, &head, draft, v)
-	}
 	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(streamSteps), Bytes: MaxToldBytes - s.told}, s.clock.Now)
 	if st.op.Kind == record.OnStream { // the later of two islands' deliveries wins, and that must be the session's next
 		rows.Now -= s.turns.pastTop(key)
 	}
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
-	rows.Epoch, rows.Side, rows.Since = uint64(s.tag), side, uint64(max(s.clock.Now, 0))
+	if w != whole { // and else a fetch has brought the rows of any that are coming
+		rows.Lacked = s.unindexed(key, &head, draft)
+	}
+	if rows.Since = uint64(max(s.clock.Now, 0)); st.op.Kind == record.AddEntry {
+		rows.Side, rows.Merging = s.sideOf(st, &head, rows.Lacked), s.Merging != nil && s.Merging()
+		rows.Loose = st.holding != nil || s.store.IsLoose(key)
+	}
 	if len(head.Past()) == 0 { // any earlier stream has been freed
 		rows.Since = min(rows.Since, uint64(max(s.turns.under.Times[0], 0)))
 	}
 	rows.Behind, rows.Removable, rows.Earlier = w == merging, s.removable(key), s.streamGave
-	if rows.Loose = st.op.Kind == record.AddEntry && s.store.IsLoose(key); rows.Behind {
+	if rows.Behind {
 		coming, away := s.lacked(key, &head)
 		f := s.fetches.byKey[string(key)]
 		rows.Away = len(away) > 0
@@ -159,7 +146,6 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 			return !exists, s.veto == unfetched
 		}
 	}
-	rows.SetBy = func(name string) frontier.Dot { return v.Row(name).SetBy() }
 	rows.Put = func(name string, value []byte, how record.Merging) {
 		s.putRow(st, name, value, how)
 		draft.Follow(record.TypeStream, []byte(name), value, value != nil)
@@ -168,27 +154,27 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	return v, rows
 }
 
-// sideOf describes the keeper that has sent an XADD, and narrows v to what both it and the host have.
-func (s *sequencer) sideOf(st *step, head *record.Head, draft *draftIndex, v *collection.View) stream.Side {
-	side := stream.Side{Ticket: s.ticket, Writer: uint64(st.writer)}
-	if v.Lacks == nil && st.holding == nil {
-		return side
+// sideOf describes the node that has sent an XADD.
+func (s *sequencer) sideOf(st *step, head *record.Head, unindexed frontier.Frontier) (side stream.Side) {
+	coming, away := s.lacked(st.op.Key, head)
+	h := st.holding
+	if h == nil {
+		return stream.Side{Past: head.Live.Minus(coming.Intersect(unindexed)).Minus(away)}
 	}
-	var lacked, unindexed frontier.Frontier
-	if v.Lacks != nil { // and else a fetch has brought the rows of any that are coming
-		unindexed = s.unindexed(st.op.Key, head, draft)
-	}
-	side.Has = head.Live.Minus(s.shared.Minus(unindexed)).Minus(s.own)
-	if st.holding != nil {
-		side.Keeper, side.Has = uint64(st.holding.keeper), side.Has.Intersect(st.holding.held)
-		lacked = s.lackedBy(st.holding, head.Live)
-	} else {
-		coming, away := s.lacked(st.op.Key, head)
-		side.Has = side.Has.Minus(coming).Minus(away)
-	}
-	side.Ahead, side.Lacks = side.Has.Intersect(unindexed), lacked.Minus(unindexed)
-	v.Lacks = lacksAnyOf(lacked.Union(unindexed))
+	side.Past = head.Live.Intersect(h.held.Union(h.shown).Union(s.own))
+	side.Away, side.Lacks = len(side.Past.Intersect(away)) > 0, s.missedBy(h, head.Live).Minus(unindexed)
 	return side
+}
+
+// missedBy is lackedBy, with the records of this epoch from before the keeper joined it.
+func (s *sequencer) missedBy(h *holding, records frontier.Frontier) frontier.Frontier {
+	missed := s.lackedBy(h, records)
+	if held := h.held.Intersect(s.own); len(held) > 0 {
+		last := held[len(held)-1]
+		last.First = 1
+		missed = missed.Union(records.Intersect(s.own).Intersect(frontier.Of(last)).Minus(held))
+	}
+	return missed
 }
 
 func lacksAnyOf(missing frontier.Frontier) func(frontier.Frontier) bool {

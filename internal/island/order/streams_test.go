@@ -75,13 +75,20 @@ func (s logSite) write(command string, args ...any) []string {
 }
 
 func (s logSite) read(command string, args ...any) []string {
+	reply := s.ask(nil, command, args...)
+	return worded(reply.Encode())
+}
+
+// ask is read, while a merge is bringing some records.
+func (s logSite) ask(coming frontier.Frontier, command string, args ...any) stream.Reply {
 	q := &collection.Query{Type: record.TypeStream, By: collection.Stream, Keys: [][]byte{mergedKey}, Names: [][]byte{streamOp(fmt.Sprintf(command, args...)).Value}}
-	return worded(s.store.Select(q.Keys, []*collection.Query{q}, &collection.Budget{Work: 1e5, Bytes: 1e6, Parted: s.parted}, nil)[0].Found.Members[0].Value)
+	budget := &collection.Budget{Work: 1e5, Bytes: 1e6, Parted: s.parted, Coming: coming}
+	return stream.ReadReply(s.store.Select(q.Keys, []*collection.Query{q}, budget, nil)[0].Found.Members[0].Value)
 }
 
 func (s logSite) tidy() {
 	var tidier store.Tidier
-	tend, _ := tidier.NextStreams(s.store, 100)
+	tend := tidier.NextStreams(s.store, 100, collection.Budget{Parted: s.parted}).Ops
 	if ops := append(tidier.Next(s.store, 1000, true), tend...); ops != nil {
 		*s.all = append(*s.all, s.do(ops...))
 	}
@@ -113,7 +120,7 @@ type follower struct {
 	got    map[string]int
 	fell   bool
 
-	warned, repeatedInSilence bool // it does as an error says
+	warned, repeatedInSilence bool // it does as an error says. A detour is no warning, since nothing may come again after it
 }
 
 var wayOn = regexp.MustCompile(`[Gg]o on from (\S+)`)
@@ -121,7 +128,7 @@ var wayOn = regexp.MustCompile(`[Gg]o on from (\S+)`)
 func (f *follower) read(s logSite, count int) (any bool) {
 	reply := s.read("XREAD COUNT %d STREAMS k %s", count, cmp.Or(f.cursor, "0"))
 	if way := wayOn.FindStringSubmatch(strings.Join(reply, " ")); way != nil {
-		f.cursor, f.warned = way[1], true
+		f.cursor, f.warned = way[1], f.warned || !strings.HasSuffix(strings.Join(reply, " "), "this side's first")
 		return f.read(s, count)
 	}
 	for id, value := range entriesIn(reply) {

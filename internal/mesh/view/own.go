@@ -51,6 +51,15 @@ func (m *Mesh) AnnounceNewLosers(has bool) {
 	}
 }
 
+// AnnounceUnjoined is Announce for the advert's Unjoined.
+func (m *Mesh) AnnounceUnjoined(has bool) {
+	if has != m.own.next.Unjoined {
+		m.own.next.Unjoined = has
+		m.own.changed()
+		m.own.hurry()
+	}
+}
+
 // AnnounceAccount is Announce for the advert's Account, which it keeps.
 func (m *Mesh) AnnounceAccount(account []byte) {
 	m.own.next.Account = account

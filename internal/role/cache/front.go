@@ -261,7 +261,6 @@ func (f *Front) Write(now time.Duration, r *order.Request) {
 		r.Done(order.Outcome{Fate: order.Refused, Reason: refusal.Of(refusal.Oversized)})
 		return
 	}
-	r = f.afterLastEntries(r)
 	if held := f.Replica.Held(); f.Direct() && len(f.waiting) == 0 && !f.holdWrites && held.Covers(r.Need) {
 		f.Requester.Submit(now, r)
 		return

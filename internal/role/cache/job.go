@@ -58,6 +58,7 @@ type job struct {
 	ops     []record.Op // nil for a read
 	carried []record.State
 	follows frontier.Frontier // see order.Request
+	past    frontier.Frontier // its Shown
 	brings  frontier.Frontier // likewise
 	from    order.Session
 	place   int    // in lanes.present, or -1 once its source is a former one

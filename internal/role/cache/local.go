@@ -167,11 +167,21 @@ func (f *Front) statesOf(j *job) (res result) {
 	return res
 }
 
+// pastOf is what the app's node has had, and a write's keeper may lack. An entry of a stream must follow those records' entries.
+func (f *Front) pastOf(j *job, held frontier.Frontier) frontier.Frontier {
+	if !slices.ContainsFunc(j.ops, func(op record.Op) bool { return op.Kind == record.AddEntry || op.Kind == record.Declare }) {
+		return nil
+	} else if j.hops > 0 {
+		return j.past
+	}
+	return f.seen.Load().Union(f.Replica.Seen()).Minus(held)
+}
+
 func (f *Front) writeLocally(now time.Duration, j *job, follows frontier.Frontier, partial bool) {
 	f.outrank(j)
 	f.lanes.begin(j, f.ID)
 	f.Requester.Submit(now, &order.Request{Ops: j.ops, Writer: j.from.Writer, Session: j.from.Number, Carried: f.carry(j, f.Replica.Held()),
-		Follows: follows, Brings: j.brings, Deadline: j.deadline,
+		Follows: follows, Shown: f.pastOf(j, f.Replica.Held()), Brings: j.brings, Deadline: j.deadline,
 		Done: func(o order.Outcome) {
 			var res result
 			j.under = f.Replica.Store().Floor()

@@ -51,7 +51,7 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	if b = appendJobStart(b, id, j, now); j.ops != nil {
 		b = wire.AppendList(j.appendWriteTag(b), j.ops, record.Op.Append)
 		b = wire.AppendUint(wire.AppendUint(b, uint64(j.from.Writer)), uint64(j.from.Number))
-		return j.follows.Append(wire.AppendList(b, j.carried, record.State.Append))
+		return j.past.Append(j.follows.Append(wire.AppendList(b, j.carried, record.State.Append)))
 	}
 	if j.follow {
 		return wire.AppendBytes(append(b, asksToFollow), j.keys[0])
@@ -115,7 +115,7 @@ func readJob(r *wire.Reader, j *job, now time.Duration) {
 		r.Own()
 		j.setOps(wire.ReadList(r, record.ReadOp))
 		j.from.Writer, j.from.Number, j.carried = record.Writer(r.Uint()), uint32(r.Uint()), wire.ReadList(r, record.ReadState)
-		j.follows = frontier.Read(r)
+		j.follows, j.past = frontier.Read(r), frontier.Read(r)
 	case asksToFollow:
 		j.follow = true
 		j.addKey(r.Bytes())

@@ -113,7 +113,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 		if slices.ContainsFunc(j.keys, isID) { // it may be ordered in a later epoch, by a host that lacks this one's end
 			out.follows = out.follows.Union(f.Barrier.Following().Own())
 		}
-		out.brings = union(j.brings, j.own)
+		out.brings, out.past = union(j.brings, j.own), f.pastOf(j, held)
 	}
 	watched := f.keeper.watchlist
 	out.sameMatch = j.watches() && watched.repeats(j)

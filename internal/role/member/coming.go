@@ -2,7 +2,6 @@ package member
 
 import (
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 )
 
@@ -17,12 +16,10 @@ func (n *Node) coming() order.Coming {
 	return order.Coming{All: all, Unexcused: unexcused, Young: all.Minus(unexcused).Minus(n.barrier.Exempt())}
 }
 
-// isMerging reports whether a keeper says that it lacks records of earlier epochs.
-func (n *Node) isMerging(keeper record.Writer) bool {
-	for node := range n.barrier.Awaiting {
-		if record.WriterOf(node) == keeper {
-			return true
-		}
+// anyKeeperMerges reports whether one says that it lacks records of earlier epochs.
+func (n *Node) anyKeeperMerges() bool {
+	for range n.barrier.Awaiting {
+		return true
 	}
 	return false
 }

@@ -60,7 +60,7 @@ func (n *Node) noteMerge(now time.Duration) {
 
 // merging is Status.Merging.
 func (n *Node) merging() bool {
-	return n.barrier.Merging() || n.expiry.tidying.joins || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
+	return n.barrier.Merging() || n.readsUnjoined() || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
 }
 
 func (n *Node) describeLastMerge(now time.Duration, at func(time.Duration) time.Time) *status.LastMerge {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
@@ -17,13 +18,15 @@ const tidyRows = int(expireGap / endGap)
 // tidying is a host's part in archiving and removing the cells that their heads hide, and in dropping the lives that show nothing.
 type tidying struct {
 	store.Tidier
-	open   int // requests
-	lookAt time.Duration
-	tendAt time.Duration // likewise, for streams
-	// merging keepers keep their streams' side runs open. joins says that some may have yet to be joined, and so the merge goes on.
-	merging int
-	joins   bool
-	lives   struct {
+	open    int // requests
+	lookAt  time.Duration
+	tendAt  time.Duration // likewise, for streams
+	streams struct {
+		merging int // this node and its host, if a merge has yet to bring them records
+		// A merge goes on until a whole round has found no stream to join.
+		unjoined, inRound bool
+	}
+	lives struct {
 		open, gained    int // requests; keys that have gained a deadline, which the drops must keep up with
 		lookAt, retryAt time.Duration
 		merged          frontier.Frontier // the records of other epochs that it held at the last retry
@@ -31,38 +34,66 @@ type tidying struct {
 }
 
 // stepTending has the host join the streams that a merge has left forked. Their readers wait for that, so it has its own turn.
+// Every keeper looks at its own, to know when they are joined.
 func (n *Node) stepTending(now time.Duration) (next time.Duration) {
-	x, own := &n.expiry.tidying, n.replica.Store()
-	if !own.HasLooseStreams() || !n.tidies() {
-		x.merging, x.joins = 0, false
-		return math.MaxInt64
+	x, merging := &n.expiry.tidying, 0
+	s := &x.streams
+	for node := range n.barrier.Awaiting {
+		if o := n.elector.Following(); node == n.cfg.ID || o != nil && node == o.Epoch.Host {
+			merging++
+		}
 	}
-	merging := 0
-	for range n.barrier.Awaiting {
-		merging++
-	}
-	if merging < x.merging {
+	if merging != s.merging {
 		x.tendAt = now
 	}
-	x.merging, x.joins = merging, x.joins || merging > 0
-	if now >= x.tendAt {
-		ops, atEnd := x.NextStreams(own, tidyRows)
-		if x.tendAt = now + expireGap; atEnd {
-			x.tendAt = now + tick
-		}
-		if len(ops) > 0 {
-			soon := x.tendAt
-			x.tendAt = now + expireEvery // unless one changes: the others lack rows that a merge has yet to bring
-			n.front.Write(now, &order.Request{Ops: ops, Deadline: x.tendAt, Done: func(o order.Outcome) {
-				if !atEnd || slices.ContainsFunc(o.Results, func(r record.Result) bool { return r.Status == record.Applied }) {
-					x.tendAt = soon
-				} else if merging == 0 && o.Fate == order.Saved {
-					x.joins = false
-				}
-			}})
-		}
+	if s.merging = merging; merging > 0 {
+		s.unjoined, s.inRound = true, true
 	}
-	return min(x.tendAt, now+tick)
+	next = math.MaxInt64
+	if n.replica.Store().HasLooseStreams() && n.whole() {
+		n.tendStreams(now)
+		next = min(x.tendAt, now+tick)
+	} else if merging == 0 {
+		s.unjoined, s.inRound, x.tendAt = false, false, now
+	}
+	n.mesh.AnnounceUnjoined(n.hasUnjoined())
+	return next
+}
+
+func (n *Node) tendStreams(now time.Duration) {
+	x, gate := &n.expiry.tidying, n.lease.Gate()
+	s := &x.streams
+	if now < x.tendAt {
+		return
+	}
+	found := x.NextStreams(n.replica.Store(), tidyRows, collection.Budget{Parted: gate.Parts(n.replica.Seen()), Coming: gate.Coming()})
+	s.inRound, x.tendAt = s.inRound || found.Joins, now+expireGap
+	if found.AtEnd {
+		s.unjoined, s.inRound, x.tendAt = s.unjoined && s.inRound, false, now+tick
+	}
+	if found.AtEnd && len(found.Ops) == 0 && s.merging == 0 { // a split holds back the rows of any that are left
+		x.tendAt = now + expireEvery
+	}
+	if len(found.Ops) > 0 && n.tidies() {
+		soon := x.tendAt
+		x.tendAt = now + expireEvery // unless one changes: the others lack rows that a merge has yet to bring
+		n.front.Write(now, &order.Request{Ops: found.Ops, Deadline: x.tendAt, Done: func(o order.Outcome) {
+			if !found.AtEnd || slices.ContainsFunc(o.Results, func(r record.Result) bool { return r.Status == record.Applied }) {
+				x.tendAt = soon
+			}
+		}})
+	}
+}
+
+// hasUnjoined reports whether a merge has left readers of this node's copy waiting for a stream to be joined.
+func (n *Node) hasUnjoined() bool {
+	return n.expiry.tidying.streams.unjoined && n.replica.Store().HasLooseStreams()
+}
+
+// readsUnjoined is hasUnjoined, for the copy that serves this node's apps.
+func (n *Node) readsUnjoined() bool {
+	source := n.view.Member(n.sentTo.Node)
+	return n.hasUnjoined() || source != nil && source != n.view.Self && source.Unjoined
 }
 
 func (n *Node) tidies() bool {

@@ -108,7 +108,7 @@ func (sel *selection) open(key []byte) collection.View {
 	}
 	v := collection.View{Exists: true, Type: m.head.Type, Index: &m.shown, Value: sel.value, Head: sel.head}
 	if v.Type == record.TypeStream {
-		v.Row = sel.rowState
+		v.Row, v.Joined = sel.rowState, !m.loose && sel.snapshot < 0
 	}
 	if parted := sel.budget.Parted; parted != nil {
 		v.Lacks = func(records frontier.Frontier) bool { return parted(key, record.TiedTo(s.Needed(key, records))) }

@@ -7,7 +7,7 @@ import (
 	"atoll/internal/data/record"
 )
 
-// A stream is loose from a change that may have forked it, until a Tidier finds that it needs no tending. Only a host's looks.
+// A stream is loose from a change that may have forked it, until a Tidier finds that it needs no tending.
 
 func (c *collections) setLoose(m *members, loose bool) {
 	if m.loose == loose {
@@ -70,8 +70,16 @@ func (s *Store) HasLooseStreams() bool {
 	return s.collections.anyLoose.Load() || s.awaitedFloorHasRisen()
 }
 
-// NextStreams is Next for the streams that a host should tend. It reports whether it has been round them all.
-func (w *Tidier) NextStreams(s *Store, most int) (ops []record.Op, atEnd bool) {
+// A Tending is what one call of NextStreams has found.
+type Tending struct {
+	Ops   []record.Op // for a host
+	Joins bool        // some of them would let readers go on
+	AtEnd bool        // it has been round all the streams
+}
+
+// NextStreams is Next for the streams that a host should tend. Other keepers call it too, to learn which are no longer loose.
+// lacks gives the Parted and Coming of a read.
+func (w *Tidier) NextStreams(s *Store, most int, lacks collection.Budget) (found Tending) {
 	s.mu.lock()
 	defer s.mu.unlock()
 	if s.awaitedFloorHasRisen() {
@@ -80,38 +88,49 @@ func (w *Tidier) NextStreams(s *Store, most int) (ops []record.Op, atEnd bool) {
 	c, turn := &s.collections, tidyTurn{store: s, left: most}
 	var firm []*members
 	from := w.stream
-	w.stream, atEnd = "", true
+	w.stream, found.AtEnd = "", true
 	c.loose.Ascend(from, func(key string) bool {
-		if atEnd = turn.left > 0; !atEnd {
+		if found.AtEnd = turn.left > 0; !found.AtEnd {
 			w.stream = key
-		} else if m := c.byKey[key]; turn.wouldTend(m) {
+			return false
+		}
+		m := c.byKey[key]
+		switch trial := turn.tryTending(m, lacks); {
+		case trial.writes:
 			turn.add(record.Op{Kind: record.Tidy, Key: []byte(key)})
-		} else {
+			found.Joins = found.Joins || trial.joins
+		case trial.whole: // and else its records may come with no change of a row
 			firm = append(firm, m)
 		}
-		return atEnd
+		return true
 	})
 	for _, m := range firm {
 		c.setLoose(m, false)
 	}
-	return turn.ops, atEnd
+	found.Ops = turn.ops
+	return found
 }
 
-// wouldTend tries that, and drops the writes.
-func (t *tidyTurn) wouldTend(m *members) (writes bool) {
+// A trial is what tending a stream would do, and whether the copy has all of it.
+type trial struct{ writes, joins, whole bool }
+
+// tryTending drops the writes.
+func (t *tidyTurn) tryTending(m *members, budget collection.Budget) (found trial) {
 	if t.left--; !m.head.Exists || m.head.Type != record.TypeStream {
 		t.store.noteAwaited(m.key, 0)
-		return false
+		return trial{whole: true}
 	}
-	sel := selection{store: t.store, query: &collection.Query{Type: record.TypeStream, By: collection.Name}, budget: &collection.Budget{Work: collection.MaxWork}, snapshot: -1}
+	budget.Work = collection.MaxWork
+	sel := selection{store: t.store, query: &collection.Query{Type: record.TypeStream, By: collection.Name}, budget: &budget, snapshot: -1}
 	v := sel.open([]byte(m.key))
 	rows := v.Stream(sel.key, sel.budget, 0)
-	rows.Put = func(string, []byte, record.Merging) { writes, t.left = true, t.left-1 }
-	rows.Merging = func(uint64) bool { return false } // only the host can tell
+	rows.Put = func(string, []byte, record.Merging) { found.writes, t.left = true, t.left-1 }
+	rows.Behind = rows.Merges
 	outcome, tip := v.Tend(rows, t.store.Floor())
-	if m.tip = tip; !writes {
+	if m.tip = tip; !found.writes {
 		t.store.noteAwaited(m.key, outcome.Awaited)
 	}
 	t.left -= (collection.MaxWork - rows.Work) / 8
-	return writes
+	found.joins, found.whole = outcome.Joined, rows.Holds == nil
+	return found
 }

@@ -128,7 +128,8 @@ func (o *op) take(r reply) {
 	code, _, _ := strings.Cut(r.text, " ")
 	_, _, isField := fieldOf(o.Key)
 	switch {
-	case r.failed && slices.Contains([]string{"NOSTOCK", "NOSHARE", "NOGROUP", "BUSYGROUP"}, code), r.failed && strings.Contains(r.text, "does not say which entries"):
+	case r.failed && slices.Contains([]string{"NOSTOCK", "NOSHARE", "NOGROUP", "BUSYGROUP"}, code), r.failed && strings.Contains(r.text, "does not say which entries"),
+		r.failed && detour.MatchString(r.text):
 		o.Status, o.Error = unmet, r.text
 	case r.failed:
 		o.Status, o.Error, _ = strings.Cut(r.text, " ")

@@ -3,6 +3,7 @@ package auditor
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,9 @@ const (
 	logPage  = 300
 	logGroup = "crew"
 )
+
+// detour finds the ID in a refusal that lets a reader go on after a cut merge.
+var detour = regexp.MustCompile(`follow some that are across a split.* go on from (\S+)`)
 
 func (o *op) logArgs() []string {
 	count := strconv.FormatInt(o.Units, 10)
@@ -66,6 +70,8 @@ func (w *worker) follow() (done bool) {
 	read := &op{Cmd: "xread", Key: w.own, If: w.cursor, Units: []int64{1, 7, logPage}[w.rand.IntN(3)]}
 	if w.send(false, read); len(read.IDs) > 0 {
 		w.cursor = read.IDs[len(read.IDs)-1]
+	} else if way := detour.FindStringSubmatch(read.Error); way != nil && way[1] != "0" && w.node/len(logs)%2 == 0 { // the others wait
+		w.cursor = way[1]
 	}
 	read.Reader = w.number
 	return read.Status == ok && len(read.IDs) == 0
@@ -129,27 +135,33 @@ func (c *checker) log(k *key) {
 	c.consumers(k, ids)
 }
 
-// follower checks that a reader gets each entry in time, once, and in its writer's order. Outside a merge, that is also its epoch's.
+// follower checks that a reader gets each entry in time, once, and in its epoch's and its writer's order. Only a detour excuses it from that order.
 // ids has the final entries' IDs.
 func (c *checker) follower(reads []*op, adds map[string]*op, ids map[string]string) {
 	got := map[string]int{}                                 // the read of each value
 	ofEpoch, ofWriter := map[string]string{}, map[int]*op{} // the last
 	var source *op                                          // the read that gave the last ID
 	var answered []*op
+	offered, wentAhead := "", false
 	for _, r := range reads {
-		if r.Status == unmet {
+		if way := detour.FindStringSubmatch(r.Error); way != nil && way[1] != "0" {
+			c.expect("follow", c.mayBeCut(r), r, "is offered a detour, though no merge was cut")
+			c.expect("follow", r.If != way[1], r, "is sent round in a circle")
+			offered = way[1]
+			continue
+		} else if r.Status == unmet {
 			c.expect("follow", c.mayNotKnow(r, source), r, "does not know the ID of", source)
 			continue
 		}
+		wentAhead = wentAhead || r.If == offered
 		last := r.If
 		for j, value := range r.List {
 			_, again := got[value]
 			c.expect("follow", ids[value] != "" && !again && compareIDs(r.IDs[j], last) > 0, value, "is lost, repeated or under a lower ID in", r, "after", source)
 			got[value], last = len(answered), r.IDs[j]
-			if w := adds[value]; w != nil && w.Epoch != "" {
+			if w := adds[value]; w != nil && w.Epoch != "" && !wentAhead {
 				c.expect("follow", ofWriter[w.Session] == nil || ofWriter[w.Session].Start < w.Start, w, "comes after", ofWriter[w.Session], "in", r)
-				inMerge := c.unmerged(w.Start, w.End) || c.stillMerging(c.phaseAt(w.Start), w)
-				c.expect("follow", compareIDs(w.Value, ofEpoch[w.Epoch]) > 0 || inMerge, w, "comes after", ofEpoch[w.Epoch], "in", r)
+				c.expect("follow", compareIDs(w.Value, ofEpoch[w.Epoch]) > 0, w, "comes after", ofEpoch[w.Epoch], "in", r)
 				ofEpoch[w.Epoch], ofWriter[w.Session] = w.Value, w
 			}
 		}
@@ -165,8 +177,8 @@ func (c *checker) follower(reads []*op, adds map[string]*op, ids map[string]stri
 		if last := reads[len(reads)-1]; c.drained(last) {
 			c.expect("follow", found, "never got", value, ids[value], "by", last)
 		}
-		i--
-		for i >= 0 && c.cutShort(reads[i]) {
+		i-- // to the last read before it that was not full
+		for i >= 0 && len(reads[i].IDs) == int(reads[i].Units) {
 			i--
 		}
 		if w := adds[value]; i >= 0 && w != nil && w.saved() && !c.parts(reads[i].Start, reads[i].End, findTime) {
@@ -175,13 +187,22 @@ func (c *checker) follower(reads []*op, adds map[string]*op, ids map[string]stri
 	}
 }
 
-// cutShort says whether a read may have left entries for the next: it was full, or a merge held some writers' back.
-// An empty answer has no such excuse.
-func (c *checker) cutShort(r *op) bool {
-	if len(r.IDs) == 0 || len(r.IDs) == int(r.Units) {
-		return len(r.IDs) > 0
+// mayBeCut says whether a read's island can lack records that a merge was bringing. The mesh has then not been whole
+// since a fault that came in a merge, or since one that followed a split.
+func (c *checker) mayBeCut(r *op) bool {
+	if c.Blind {
+		return true
 	}
-	return c.parts(r.Start, r.End, mergeTime) || c.stillMerging(c.phaseAt(r.Start), r)
+	last := slices.IndexFunc(c.Phases, func(p phase) bool { return p.To > r.Start-findTime })
+	for last >= 0 && last+1 < len(c.Phases) && c.Phases[last].whole() && c.Phases[last+1].From < r.End {
+		last++
+	}
+	for i := last; i > 0 && !c.Phases[i].whole(); i-- {
+		if before := c.Phases[i].From - time.Millisecond; c.unmerged(before, before) || before < c.rested[c.Phases[i-1].From] && c.parts(0, before, 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // drained says whether a client had the chance to read to the end. The audit's own runs always give it that.

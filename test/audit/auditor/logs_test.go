@@ -64,7 +64,7 @@ func TestALateEntryMayHaveASecondID(t *testing.T) {
 	}
 }
 
-func TestAMergeMayHoldEntriesBackButNotBehindAnEmptyAnswer(t *testing.T) {
+func TestAMergeMayHoldEntriesBackBehindNoAnswerThatIsNotFull(t *testing.T) {
 	for name, empty := range map[string]bool{"a short answer": false, "an empty one": true} {
 		r, o := sound()
 		whole, apart := r.Phases[0], r.Phases[1]
@@ -77,9 +77,17 @@ func TestAMergeMayHoldEntriesBackButNotBehindAnEmptyAnswer(t *testing.T) {
 			o["follow"].List, o["follow"].IDs = nil, nil
 			o["follow on"].If, o["follow on"].List, o["follow on"].IDs = "0", []string{"e", "f"}, []string{"9-1", "10-1"}
 		}
-		if broken := check(r).broken["follow"]; len(broken) > 0 != empty {
+		if broken := check(r).broken["follow"]; len(broken) == 0 {
 			t.Errorf("%s: broken: %v", name, broken)
 		}
+	}
+}
+
+func TestADetourNeedsACutMerge(t *testing.T) {
+	r, o := sound()
+	o["follow on"].Status, o["follow on"].Error = unmet, "STALE entries of 'log:0' follow some that are across a split. Wait for the merge, or go on from 12-0 to get this side's first"
+	if broken := check(r).broken; len(broken) != 1 || len(broken["follow"]) == 0 {
+		t.Fatal(broken)
 	}
 }
 

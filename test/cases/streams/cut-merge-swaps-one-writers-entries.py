@@ -1,7 +1,7 @@
 """If a second split cuts a merge short, XREAD gives one connection's newer entry before its older one (A6, A76).
 
 Trigger: the far site's app adds an entry in a split, and another under the common host, before the merge has brought the first.
-Cause: the second goes into a run that waits (internal/data/stream/sides.go). lacksEntries counts only the records that are in
+Cause: the second goes into a run that waits (internal/data/stream/waiting.go). lacksEntries counts only the records that are in
 reach, so after the cut the host joins that run, and its readers pass it. The first entry follows at the next heal.
 The control has no second split.
 """

@@ -1,7 +1,7 @@
 // Package readers is a model of a stream's readers, who keep nothing but their last ID.
 //
 // This file is the design. It has a place for each ID, where the product has runs of them, and leaves out
-// removals, groups and caches. See journal/decisions/stream-readers.md.
+// removals, groups and caches. See journal/decisions/stream-readers.md and one-order-for-a-stream.md.
 package readers
 
 import (
@@ -14,7 +14,7 @@ type place struct {
 	entry  int   // the own place of the entry that a reader gets on coming here, or 0
 	after  []int // the places that it follows
 	needs  []int // others without which it is of no use
-	waits  bool  // no way leads here. It is joined once its needs have come
+	awaits []int // if there are any, only a detour leads here. It is joined once they have come
 	stands []int // the entries that a reader here has had, in order
 	roots  []int // the first places of all that it follows. They name its lives
 }
@@ -38,11 +38,12 @@ func (r *replica) mergeHead(from *replica) {
 type without string
 
 const (
-	nothing    without = ""
-	waiting    without = "waiting for what only the keeper has"
-	commonPart without = "following only what both have"
-	fusing     without = "making one life of a join"
-	warning    without = "the error"
+	nothing without = ""
+	waiting without = "waiting for what the host lacks"
+	detours without = "detours"
+	asking  without = "the refusal before a detour"
+	fusing  without = "making one life of a join"
+	warning without = "the error"
 )
 
 // A stream has all the places of all its copies, from 1.
@@ -55,7 +56,7 @@ func (s *stream) at(id int) *place { return &s.places[id-1] }
 
 func (s *stream) add(p place, to []*replica) int {
 	id := len(s.places) + 1
-	for _, earlier := range p.after {
+	for _, earlier := range slices.Concat(p.after, p.needs) {
 		p.roots = append(p.roots, s.at(earlier).roots...)
 	}
 	if len(p.after) == 0 {
@@ -96,109 +97,144 @@ func (s *stream) shown(r *replica) (ids []int) {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.has)), func(id int) bool { return !runs[s.at(id).roots[0]] })
 }
 
-// ready lists the places that some copies all show, with all that comes before.
-func (s *stream) ready(copies ...*replica) (ids []int) {
-	var shown [][]int
-	for _, r := range copies {
-		shown = append(shown, s.shown(r))
-	}
-	for _, id := range shown[0] {
-		p, inAll := s.at(id), !slices.ContainsFunc(shown, func(some []int) bool { return !slices.Contains(some, id) })
-		if inAll && covers(ids, p.after) && (p.waits || covers(ids, p.needs)) {
+// ready lists the places that a copy shows, with all that comes before.
+func (s *stream) ready(r *replica) (ids []int) {
+	shown := s.shown(r)
+	for _, id := range shown {
+		if p := s.at(id); covers(ids, p.after) && covers(shown, p.needs) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
 }
 
-// wayOn is the first ready place that a reader can go to from one, or 0.
-func (s *stream) wayOn(ready []int, from int) int {
+func (p *place) waits() bool { return p.awaits != nil }
+
+// wayOn is the first ready place that a reader can go to from one, or 0. It is on a detour, or is not.
+func (s *stream) wayOn(ready []int, from int, detour bool) int {
 	for _, id := range ready {
-		if !s.at(id).waits && slices.Contains(s.at(id).after, from) {
+		if s.at(id).waits() == detour && slices.Contains(s.at(id).after, from) {
 			return id
 		}
 	}
 	return 0
 }
 
-// tips are the places that no way leaves, in all of some copies. Those that wait come last, if their needs have come.
-func (s *stream) tips(copies []*replica) []int {
+func (s *stream) isAwaiting(r *replica, id int) bool {
+	return slices.ContainsFunc(s.at(id).awaits, func(other int) bool { return !r.has[other] })
+}
+
+// tips are the places that no way leaves, and that need wait no longer. Those that have waited come last.
+func (s *stream) tips(r *replica) []int {
 	var tips, due []int
-	ready := s.ready(copies...)
+	ready := s.ready(r)
 	for _, id := range ready {
-		lacks := func(need int) bool { return slices.ContainsFunc(copies, func(r *replica) bool { return !r.has[need] }) }
-		switch p := s.at(id); {
-		case s.wayOn(ready, id) != 0:
-		case !p.waits:
+		switch next := s.wayOn(ready, id, true); {
+		case s.wayOn(ready, id, false) != 0:
+		case !s.at(id).waits():
 			tips = append(tips, id)
-		case !slices.ContainsFunc(p.needs, lacks):
+		case !s.isAwaiting(r, id) && (next == 0 || s.isAwaiting(r, next)):
 			due = append(due, id)
 		}
 	}
 	return append(tips, due...)
 }
 
-// replay leads the readers of one tip through the entries that only another has.
-func (s *stream) replay(end, other int, to []*replica) int {
-	for _, entry := range s.at(other).stands {
-		if had := s.at(end).stands; !slices.Contains(had, entry) {
-			end = s.add(place{entry: entry, after: []int{end}, needs: []int{other}, stands: append(slices.Clone(had), entry)}, to)
+// join makes a place that follows some ends and some stray entries. The readers of each end get on the way what they have missed.
+func (s *stream) join(ends, strays, awaits []int, to []*replica) int {
+	all := slices.Clone(strays)
+	for _, end := range ends {
+		all = append(all, s.at(end).stands...)
+	}
+	all = slices.Compact(slices.Sorted(slices.Values(all)))
+	needs, ways := slices.Concat(ends, strays), slices.Clone(ends)
+	for i := range ways {
+		for _, entry := range all {
+			if had := s.at(ways[i]).stands; !slices.Contains(had, entry) {
+				ways[i] = s.add(place{entry: entry, after: []int{ways[i]}, needs: needs, awaits: awaits, stands: append(slices.Clone(had), entry)}, to)
+			}
 		}
 	}
-	return end
+	return s.add(place{after: ways, needs: strays, awaits: awaits, stands: all}, to)
 }
 
-// unite joins all that some copies have in common, and gives the place that is left, if any.
-func (s *stream) unite(common, to []*replica) []int {
-	tips := s.tips(common)
-	if len(tips) > 0 && s.at(tips[0]).waits {
-		tips[0] = s.add(place{after: []int{tips[0]}, stands: s.at(tips[0]).stands}, to)
+// unite joins all that a host has, and gives the place that a new entry follows. If that must wait, it is the end of a detour.
+func (s *stream) unite(host *replica, lacked []int, to []*replica) int {
+	ends := s.tips(host)
+	if len(ends) != 1 || s.at(ends[0]).waits() {
+		ends = []int{s.join(ends, nil, nil, to)}
 	}
-	for len(tips) > 1 {
-		ends := []int{s.replay(tips[0], tips[1], to), s.replay(tips[1], tips[0], to)}
-		tips = append([]int{s.add(place{after: ends, stands: s.at(ends[0]).stands}, to)}, tips[2:]...)
+	ready, waits := s.ready(host), len(lacked) > 0
+	var strays []int
+	for _, id := range s.shown(host) {
+		if isReady := slices.Contains(ready, id); isReady && s.isAwaiting(host, id) {
+			waits, ends = true, append(ends, id)
+		} else if !isReady && s.at(id).entry == id {
+			waits, strays = true, append(strays, id)
+		}
 	}
-	return tips
+	if !waits || s.without == waiting {
+		return ends[0]
+	}
+	ends = slices.DeleteFunc(ends, func(id int) bool { return s.isAwaiting(host, id) && s.wayOn(ready, id, true) != 0 })
+	if s.without == detours {
+		strays = nil
+	}
+	return s.join(ends, strays, append(lacked, s.named(host)...), to)
 }
 
-// write adds an entry through a keeper. It follows what both that and the host have, and waits for what only the keeper has.
+// named lists the places that a copy's head names: those that it has, and all that their hosts had heard of.
+func (s *stream) named(r *replica) (ids []int) {
+	for id := len(s.places); id > 0; id-- {
+		if p := s.at(id); r.has[id] || slices.Contains(ids, id) {
+			ids = slices.Compact(slices.Sorted(slices.Values(slices.Concat(ids, p.after, p.needs, p.awaits, []int{id}))))
+		}
+	}
+	return ids
+}
+
+// write adds an entry through a keeper. It follows all that either that or the host has.
 func (s *stream) write(keeper, host *replica) int {
 	host.mergeHead(keeper)
 	keeper.mergeHead(host)
+	lacked := slices.DeleteFunc(s.named(keeper), func(id int) bool { return host.has[id] })
 	both := []*replica{keeper, host}
-	common := both
-	if s.without == commonPart {
-		common = both[1:]
+	last := s.unite(host, lacked, both)
+	entry := len(s.places) + 1
+	return s.add(place{entry: entry, after: []int{last}, awaits: s.at(last).awaits, stands: append(slices.Clone(s.at(last).stands), entry)}, both)
+}
+
+// detour is where a reader that can get no further may ask to go on, or 0. One that is on a detour need not ask.
+func (s *stream) detour(r *replica, from int) (id int, asks bool) {
+	if from == 0 {
+		return 0, false
 	}
-	p := place{after: s.unite(common, both)}
-	p.entry = len(s.places) + 1
-	if len(p.after) > 0 {
-		p.stands = slices.Clone(s.at(p.after[0]).stands)
-	}
-	p.stands = append(p.stands, p.entry)
-	if has := slices.Collect(maps.Keys(keeper.has)); s.without != waiting && slices.ContainsFunc(has, func(id int) bool { return !host.has[id] }) {
-		p.waits, p.needs = true, has
-	}
-	return s.add(p, both)
+	return s.wayOn(s.ready(r), from, true), !s.isAwaiting(r, from) && s.without != asking
 }
 
 // next is the place that follows a reader's, which may be 0 for none. warns says that the reader gets an error first, which names that place.
 func (s *stream) next(r *replica, from int) (id int, warns bool) {
 	ready := s.ready(r)
-	cameBack := func(entry int) bool {
-		return entry != 0 && s.without != warning && slices.ContainsFunc(s.at(entry).roots, func(root int) bool { return r.passed[root] })
-	}
 	if !slices.Contains(s.shown(r), from) {
 		for _, id := range ready {
-			if p := s.at(id); len(p.after) == 0 && (!p.waits || s.wayOn(ready, id) != 0) {
-				return id, from != 0 && slices.ContainsFunc(ready, func(id int) bool { return cameBack(s.at(id).entry) })
+			if p := s.at(id); len(p.after) == 0 {
+				return id, from != 0 && slices.ContainsFunc(ready, func(id int) bool { return s.cameBack(r, s.at(id).entry) })
 			}
 		}
 		return 0, false
 	}
-	if id = s.wayOn(ready, from); id == 0 {
+	if id = s.wayOn(ready, from, false); id == 0 {
 		return 0, false
 	}
-	entry := s.at(id).entry
-	return id, entry != id && cameBack(entry) && !covers(s.at(entry).roots, s.at(from).roots)
+	return id, s.mayRepeat(r, from, id)
+}
+
+func (s *stream) cameBack(r *replica, entry int) bool {
+	return entry != 0 && s.without != warning && slices.ContainsFunc(s.at(entry).roots, func(root int) bool { return r.passed[root] })
+}
+
+// mayRepeat reports whether a step replays an entry that its reader may have had before that expired.
+func (s *stream) mayRepeat(r *replica, from, to int) bool {
+	entry := s.at(to).entry
+	return entry != to && s.cameBack(r, entry) && !covers(s.at(entry).roots, s.at(from).roots)
 }

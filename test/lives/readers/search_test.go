@@ -13,14 +13,16 @@ var histories = flag.Int("histories", 500, "how many random histories to try")
 // A site has a keeper, an app that writes, and one that reads.
 type site struct {
 	*replica
-	at         int
-	wrote, got []int
-	warned     bool
+	at               int
+	wrote, got       []int
+	warned           bool
+	hasty, wentAhead bool // it takes a detour
 }
 
 type world struct {
 	stream
 	sites   []*site
+	epochs  [][]int // the entries of each host
 	expires bool
 	fault   string
 }
@@ -36,7 +38,11 @@ func (w *world) read(s *site, steps int) {
 	for range steps {
 		id, warns := w.next(s.replica, s.at)
 		if id == 0 {
-			return
+			var asks bool
+			if id, asks = w.detour(s.replica, s.at); id == 0 || asks && !s.hasty {
+				return
+			}
+			s.wentAhead, warns = s.wentAhead || asks, w.mayRepeat(s.replica, s.at, id)
 		}
 		s.at, s.warned = id, s.warned || warns
 		if warns && !w.expires {
@@ -52,28 +58,30 @@ func (w *world) give(s *site, entry int) {
 	if slices.Contains(s.got, entry) && !s.warned {
 		w.failf("a reader got %d again in silence", entry)
 	}
-	for _, writer := range w.sites {
-		if i := slices.Index(writer.wrote, entry); i > 0 && !w.expires && !slices.Contains(s.got, writer.wrote[i-1]) {
-			w.failf("a reader got %d before its writer's %d", entry, writer.wrote[i-1])
+	for _, inOrder := range slices.Concat(w.epochs, [][]int{w.sites[0].wrote, w.sites[1].wrote, w.sites[2].wrote}) {
+		if i := slices.Index(inOrder, entry); i > 0 && !w.expires && !s.wentAhead && !slices.Contains(s.got, inOrder[i-1]) {
+			w.failf("a reader got %d before %d, of the same writer or island", entry, inOrder[i-1])
 		}
 	}
 	s.got = append(s.got, entry)
 }
 
-// readAlone follows a split: the site's own host joins what it has. Its reader must then get all that the site has written.
+// readAlone follows a split: the site's own host joins what it has. A hasty reader must then get all that the site has written.
 func (w *world) readAlone(s *site) {
-	w.unite([]*replica{s.replica}, []*replica{s.replica})
+	w.unite(s.replica, nil, []*replica{s.replica})
 	w.read(s, len(w.places)+1)
-	if !w.expires && !covers(s.got, s.wrote) {
+	if !w.expires && s.hasty && !covers(s.got, s.wrote) {
 		w.failf("a reader got %v, though its site wrote %v", s.got, s.wrote)
 	}
 }
 
 func (w *world) step(r *rand.Rand) {
-	s, other := w.sites[r.IntN(len(w.sites))], w.sites[r.IntN(len(w.sites))]
+	s, host := w.sites[r.IntN(len(w.sites))], r.IntN(len(w.sites))
+	other := w.sites[host]
 	switch choice := r.IntN(10); {
 	case choice < 4: // with the other's host, in a merge that has brought nothing yet
-		s.wrote = append(s.wrote, w.write(s.replica, other.replica))
+		entry := w.write(s.replica, other.replica)
+		s.wrote, w.epochs[host] = append(s.wrote, entry), append(w.epochs[host], entry)
 	case choice < 6:
 		s.merge(other.replica)
 	case choice < 7:
@@ -94,7 +102,8 @@ func (w *world) step(r *rand.Rand) {
 func explore(seed uint64, off without) string {
 	r, w := rand.New(rand.NewPCG(seed, 0)), &world{stream: stream{without: off}, expires: seed%2 == 1}
 	for range 3 {
-		w.sites = append(w.sites, &site{replica: newReplica()})
+		w.sites = append(w.sites, &site{replica: newReplica(), hasty: r.IntN(2) == 0})
+		w.epochs = append(w.epochs, nil)
 	}
 	for range 16 {
 		w.step(r)
@@ -125,7 +134,7 @@ func TestNoReaderSkipsRepeatsOrSwapsEntriesInSilence(t *testing.T) {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, rule := range []without{waiting, commonPart, fusing, warning} {
+	for _, rule := range []without{waiting, detours, asking, fusing, warning} {
 		fault := ""
 		for seed := uint64(0); seed < 5000 && fault == ""; seed++ {
 			fault = explore(seed, rule)

@@ -384,6 +384,10 @@ func (e *Endpoint) drop(now time.Duration, l *link, cause error) {
 	}
 	delete(e.byPeer, l.peer.id)
 	delete(e.byIndex, l.session.local)
+	// A peer that went on using this link has given its handshake up. That must not now pass for another path to it.
+	if w := e.pendingFrom(l.peer.name); w != nil && l.watch.heardAt > w.began+LongestTrip/2 {
+		e.endPending(l.peer.name)
+	}
 	switch cause {
 	case errGoodbye, errGone, errReplaced, errClosed:
 		e.cfg.Log.Debug("link down", "peer", l.peer.id, "cause", cause)

@@ -87,6 +87,12 @@ func TestAHandshakeThatASequelOvertookIsNotWaitedFor(t *testing.T) {
 	if trip, shaking := b.Shaking(w.now, func(string) bool { return true }); !linked(a, b) || shaking {
 		t.Errorf("linked: %v; waiting for a handshake of %v", linked(a, b), trip)
 	}
+	w.run(time.Second)
+	a.freeze(time.Minute)
+	w.within(5*time.Second, "the link drops", func() bool { return b.downs == 2 })
+	if trip, shaking := b.Shaking(w.now, func(string) bool { return true }); shaking {
+		t.Errorf("once the link has dropped, waiting for a handshake of %v", trip)
+	}
 }
 
 // An island would wait for such a path before it elected a host.

@@ -60,6 +60,7 @@ type Roll struct {
 	endings []ending // oldest first
 	heard   uint64   // the last round
 	owed    *round   // heard, and not answered yet
+	lagsIn  *round   // a later round that it has heard meanwhile, and has yet to answer in part
 	calling
 }
 
@@ -87,7 +88,7 @@ type calling struct {
 	rounds            []round // oldest first
 	// cleared is, for each node, what the host held at the last round for which it had nothing new.
 	cleared   map[string]frontier.Frontier
-	clearedIn map[string]uint64            // the number of that round
+	clearedIn map[string]uint64            // the number of the last such round, even if it had yet to get what the host held
 	vouched   map[string]frontier.Frontier // like cleared, for the rounds in which the node has vouched
 	ended     map[epoch.Tag]ending
 	floor     epoch.Epoch // the highest of the nodes that have answered
@@ -108,7 +109,7 @@ func (r *Roll) StoodBy(next frontier.Dot, discarded frontier.Frontier) {
 // Follow moves to a new epoch. inView reports whether a node is in the island.
 func (r *Roll) Follow(o *epoch.Opening, inView func(id string) bool) {
 	last := r.opening
-	r.opening, r.heard, r.owed, r.retold = o, 0, nil, 0
+	r.opening, r.heard, r.owed, r.lagsIn, r.retold = o, 0, nil, nil, 0
 	r.calling = calling{cleared: map[string]frontier.Frontier{}, clearedIn: map[string]uint64{},
 		vouched: map[string]frontier.Frontier{}, ended: map[epoch.Tag]ending{}}
 	r.early = !last.Epoch.None() && last.Epoch.Host != r.id && !inView(last.Standby) || slices.ContainsFunc(o.Parents, func(p epoch.Parent) bool {
@@ -141,13 +142,19 @@ func (r *Roll) Step(now time.Duration, proved bool) {
 	if r.owed != nil && r.node.Heeds(r.owed.holds) {
 		owed := *r.owed
 		r.owed = nil
-		r.node.SendUp(now, r.encodeAnswer(owed))
+		r.node.SendUp(now, r.encodeAnswer(owed, true))
+	}
+	if r.lagsIn != nil && r.node.Heeds(nil) { // it can say what it has of its own while it catches up
+		r.node.SendUp(now, r.encodeAnswer(*r.lagsIn, false))
+		r.lagsIn = nil
 	}
 }
 
 func (r *Roll) hear(call round, from string) {
 	if r.heard = call.number; r.owed == nil { // a node that lags must get to answer one
 		r.owed = &call
+	} else {
+		r.lagsIn = &round{number: call.number, holds: call.holds}
 	}
 	msg := call.holds.Append(wire.AppendUint(r.opening.Epoch.Tag().Message(wire.KindRoll), call.number))
 	msg = wire.AppendTexts(wire.AppendBool(msg, call.frees), call.claimed)
@@ -167,9 +174,12 @@ func (r *Roll) OnCall(peer string, in *wire.Reader) error {
 	return in.Err()
 }
 
-func (r *Roll) encodeAnswer(call round) []byte {
+func (r *Roll) encodeAnswer(call round, heeds bool) []byte {
 	b := wire.AppendUint(wire.AppendBytes(r.opening.Epoch.Tag().Message(wire.KindPresent), r.id), call.number)
 	b = wire.AppendFixed(r.node.Position().Minus(call.holds).Minus(r.opening.Own()).Append(b), r.node.Fingerprint())
+	if !heeds { // the rest is left out
+		return b
+	}
 	b = wire.AppendBool(b, call.frees && r.node.Vouches(call.claimed))
 	return wire.AppendList(r.Floor.Append(b), r.endings, func(e ending, b []byte) []byte {
 		return e.records.Append(e.epoch.Append(b))
@@ -179,8 +189,14 @@ func (r *Roll) encodeAnswer(call round) []byte {
 // OnAnswer handles an answer that has come up the tree.
 func (r *Roll) OnAnswer(in *wire.Reader) error {
 	tag, id, number, beyond, directory := epoch.ReadTag(in), in.Text(), in.Uint(), frontier.Read(in), in.Fixed()
-	vouches, floor := in.Bool(), epoch.Read(in)
-	endings := wire.ReadList(in, func(in *wire.Reader) ending { return ending{epoch.Read(in), frontier.Read(in)} })
+	var vouches bool
+	var floor epoch.Epoch
+	var endings []ending
+	heeds := in.Len() > 0
+	if heeds {
+		vouches, floor = in.Bool(), epoch.Read(in)
+		endings = wire.ReadList(in, func(in *wire.Reader) ending { return ending{epoch.Read(in), frontier.Read(in)} })
+	}
 	if in.Done() != nil || tag != r.opening.Epoch.Tag() || len(r.rounds) == 0 {
 		return in.Err()
 	}
@@ -193,7 +209,9 @@ func (r *Roll) OnAnswer(in *wire.Reader) error {
 	// A node with another directory may know of one that this host has yet to hear of.
 	i := slices.IndexFunc(r.rounds, func(call round) bool { return call.number == number })
 	if i >= 0 && r.node.Held().Covers(beyond) && directory == r.node.Fingerprint() {
-		r.cleared[id], r.clearedIn[id] = r.rounds[i].holds, number
+		if r.clearedIn[id] = max(r.clearedIn[id], number); heeds {
+			r.cleared[id] = r.rounds[i].holds
+		}
 		if vouches {
 			r.vouched[id] = r.rounds[i].holds
 		}

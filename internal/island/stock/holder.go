@@ -9,7 +9,8 @@ import (
 	"atoll/internal/data/wire"
 )
 
-const settleEvery = 500 * time.Millisecond
+// A settlement is tried again after settleEvery, or after hurried while a take waits for it.
+const settleEvery, hurried = 500 * time.Millisecond, 100 * time.Millisecond
 
 // A Holder is one run of a node, as the holder of any shares.
 type Holder struct {
@@ -27,10 +28,10 @@ type Holder struct {
 	epochs map[epoch.Tag]int   // how many of those each has
 	heard  uint64
 
-	settled  bool
-	needs    frontier.Frontier
-	offered  *settlement
-	settleAt time.Duration
+	settled           bool
+	needs             frontier.Frontier
+	offered           *settlement
+	triedAt, settleAt time.Duration
 }
 
 type noted struct {
@@ -62,6 +63,9 @@ func (h *Holder) OnAsk(now time.Duration, r *wire.Reader) error {
 		all[i] = latest
 	}
 	g := grant{ask: a, boot: h.Boot, sure: h.settled || a.share.Boot == h.Boot, needs: h.needs}
+	if !g.sure && h.offered != nil { // a host that has the settlement's records need not wait for this node to catch up
+		g.sure, g.needs = true, h.offered.records
+	}
 	for _, n := range all {
 		if i := slices.IndexFunc(g.others, func(l limit) bool { return l.origin == n.origin }); i >= 0 {
 			g.others[i].units = max(g.others[i].units, n.units)
@@ -69,7 +73,9 @@ func (h *Holder) OnAsk(now time.Duration, r *wire.Reader) error {
 			g.others = append(g.others, n.limit)
 		}
 	}
-	h.SendUp(now, g.encode())
+	if h.SendUp(now, g.encode()); !g.sure || len(g.others) > 0 {
+		h.settleAt = min(h.settleAt, h.triedAt+hurried)
+	}
 	return nil
 }
 
@@ -83,7 +89,7 @@ func (h *Holder) Settle(now time.Duration, absent int) {
 	if h.settled && otherEpochs == 0 && len(h.candidates) == 0 {
 		return
 	}
-	h.settleAt, h.hasStock = now+settleEvery, h.hasStock || h.HasStock()
+	h.triedAt, h.settleAt, h.hasStock = now, now+settleEvery, h.hasStock || h.HasStock()
 	if !h.hasStock {
 		return
 	}

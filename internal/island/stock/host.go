@@ -19,7 +19,6 @@ const (
 	// grantWait is less than a request may wait at the host, so that its refusal names the right cause.
 	grantWait = 900 * time.Millisecond
 	lookEvery = 50 * time.Millisecond
-	callEvery = 500 * time.Millisecond
 )
 
 // An Island is what a Host needs from the rest of its node.
@@ -59,7 +58,7 @@ type Host struct {
 	lookAt   time.Duration
 
 	settling []settling
-	callAt   time.Duration
+	calledAt time.Duration
 	estates  map[string]estate
 
 	sites   map[record.Writer]string
@@ -135,7 +134,7 @@ func (h *Host) OnSettle(r *wire.Reader) error {
 	}
 	s.records = h.island.Ordered()
 	h.settling = append(h.settling, settling{s, h.island.NextRound()})
-	h.callAt = 0
+	h.calledAt = -settleEvery
 	return nil
 }
 
@@ -155,8 +154,8 @@ func (h *Host) settle(now time.Duration) {
 }
 
 func (h *Host) callRoll(now time.Duration) {
-	if now >= h.callAt {
-		h.callAt = now + callEvery
+	if since := now - h.calledAt; since >= settleEvery || since >= hurried && h.Busy() {
+		h.calledAt = now
 		h.island.CallRoll()
 	}
 }

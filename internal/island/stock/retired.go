@@ -32,7 +32,7 @@ func (h *Host) claim(now time.Duration, share record.Share) {
 	}
 	e, begun := h.estates[share.Node]
 	if !begun {
-		e.round, h.callAt = h.island.NextRound(), 0
+		e.round, h.calledAt = h.island.NextRound(), -settleEvery
 	}
 	if e.settled = h.island.AllAnswered(e.round, nil); !e.settled {
 		h.callRoll(now)

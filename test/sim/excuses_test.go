@@ -180,6 +180,7 @@ func TestAHostsDeathExcusesNothingThatAShortBreakOrAFreezeHeldUp(t *testing.T) {
 		for _, awaited := range []bool{true, false} { // the first write's OK, which waits for the radio
 			t.Run(fmt.Sprint(name, " ", awaited), func(t *testing.T) {
 				b := withFullRadio(t)
+				backlog := b.Machine("a-0").holds()
 				if awaited {
 					b.saveInA("k")
 				} else {
@@ -188,7 +189,7 @@ func TestAHostsDeathExcusesNothingThatAShortBreakOrAFreezeHeldUp(t *testing.T) {
 				fault(b)
 				b.Run(20 * time.Millisecond)
 				s := new(*b.saveInA("later"))
-				s.Dot.Seq-- // a new parent may send the last batch ahead of the backlog, but not this record
+				s.Dot.Seq = backlog[0].Last // a new parent may send the last batches ahead of the backlog
 				b.Run(50 * time.Millisecond)
 				b.Kill(b.Machine("a-0"), true)
 				b.Do("{do: heal}")

@@ -27,3 +27,5 @@ So export, import and restore now stop if a key has a deadline and the two clock
 **Tests.** `TestAnExportAndAnImportAskWhichClockIsRight`, which replaces the open test, and `TestARestoreFromAFastClockAsksWhichIsRight`.
 
 **Cost.** A scheduled export fails while most wall clocks are wrong, unless it has the flag.
+
+With the question and the shift taken out again, `TestAnExportAndAnImportAskWhichClockIsRight` and `TestARestoreFromAFastClockAsksWhichIsRight` both fail.

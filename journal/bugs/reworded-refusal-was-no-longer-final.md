@@ -6,6 +6,6 @@
 
 **Fix.** `data/refusal` has a code for each reason, and one table of words and finality. The code crosses links, with a detail only for a full store or a disk's error. The app's node words it. A code from a later release is passed on, and is not final.
 
-**Tests.** `TestARefusalIsFinalInAnyWords`, and those of `data/refusal`, which also fix the codes' numbers.
+**Tests.** `TestARefusalIsFinalInAnyWords`, and those of `data/refusal`, which also fix the codes' numbers. The first fails if finality goes by words again. No test failed when a keeper sent only words, so `TestARefusalInAKeepersOwnWordsStaysFinalAtItsCache` was added, and does.
 
 **Left as it was.** Apps still get text, since the Redis protocol has nothing else. `data/phrase` keeps the words that clients look for.

@@ -48,3 +48,16 @@ If a `SET` has replaced the chosen run's count of a key, another run's count on 
 | One sum for each origin and minute | Chosen, and the only one built. It is an ordinary tally, so no join changed. |
 
 Two hosts that know different twins write different sums, and the join keeps one. The host that has both sets of notes then writes the whole. A sum cannot be raised rightly once some of its minute's twins have been dropped for room, and the status has warned by then.
+
+## A split with more IDs than there is room for
+
+A keeper holds about a million notes for a merge. Past that it drops some from the middle of the split, and a resend among those counts twice (`TestOpenAnIDFromTheMiddleOfAnOverfullSplitCountsTwice`). **This is still open.**
+
+An island that goes on taking IDs in finite room must at some point have the same state after two different sets of them. Take an ID that is in one set only, and let the other island have run it. In one run the merge must take an increment back, and in the other it must not. Every node has the same state in both. So a node can only move the limit, or refuse at it.
+
+| Option | Verdict |
+|---|---|
+| Refuse IDs that count, once the room is full. [The patch](ids-of-a-long-split.patch) | Exact: in its test all 52 resent IDs count once. But it refused every count from minute 35 on, and would until each absent node is back or forgotten. At 100 IDs a second that starts three hours after any node is switched off. The Go client would go on without IDs, and other apps would have to, which doubles far more. Not taken. |
+| Seal old notes to disk, as history is | On paper. At the full rate of IDs that is about 100 million notes a day, and the disk is then the limit. A parcel cannot bring them in 30 s, so the islands would compare them afterwards, by a new protocol. |
+| Keep only the notes of attempts that were in doubt | On paper. A first attempt whose reply was lost is in doubt only at its app, and most resends carry no token. |
+| Hold no notes of the Go client's own IDs, which it resends to no other island | On paper. It needs a mark in each note. The limit would then count only the IDs that apps choose. It is the cheapest way to move it. |

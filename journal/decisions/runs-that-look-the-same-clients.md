@@ -44,7 +44,7 @@ Cases: `sessions/proxy-held-write-replaces-later`, `sessions/proxy-held-write-re
 
 *First* has no answer, so the guarantees allow both orders. Where a removal is undone, the other answer [lost most of a collector's counts and 30 of 500 jobs](../bugs/closed-write-undid-a-later-script.md) with no fault. [What is left out](closing-changes-nothing.md) is never silent.
 
-Cases: `clients/closed-write-goes-before-earlier-writes` is run 2 of the first line, and `sessions/delayed-write-replaces-later` is its run 1.
+Cases: `clients/closed-write-goes-before-earlier-writes` is run 2 of the first line, and `sessions/delayed-write-replaces-later` is its run 1. `sessions/closed-add-returns-after-a-removal` is run 1 of the `DEL` on another node. There the node knows that *first* came earlier, but the `DEL` is saved before the host has it. In run 2 that `DEL` is a worker's, which has just read all of the hash at its own keeper.
 
 ## 3. A write on a second connection, while the first is open
 
@@ -59,9 +59,7 @@ It gives `old`. In run 1 the two writes overlap, so that is a legal order too.
 
 ### When the first write is already in the node
 
-`sessions/closed-add-returns-after-a-removal`, `TestOpenADepartedClientsRenameMovesTheValueThatGotAheadOfIt` and `TestOpenAWriteBehindALongPipelineIsOvertakenOnAnotherConnection` are not quite pairs 2 and 3. There *first* has reached the node, and waits behind its own pipeline while *second* passes. The node still cannot tell the app's next write from another app's. **But the order of arrival would suit both runs,** so on one node this part is a trade, and not a limit.
-
-To keep that order, *second* would wait until each earlier connection of its address had been parsed and had started its writes of that key. That is a round trip to the host for each read in the way, and behind a proxy all apps have one address. A node waits so only for input that is ready to run, and for at most 0.2 s. It cannot hold back a write on another node at all. The longer wait was not built or measured: the two writes overlap, so either order keeps the guarantees.
+There the order of arrival suits both runs, and [the node keeps it](order-of-arrival.md) for the writes that it has parsed. For input that it has yet to parse, **this is a trade:** each write would wait behind its machine's imports.
 
 ## 4. A plain increment that is sent again
 
@@ -123,6 +121,21 @@ The watch goes on. Each value was fresh when it was sent, and sent bytes cannot 
 
 The import saves 12, and a note names the key. **This is a trade.** Refusing the row is safe in both runs, but fails ordinary files. A file that is cut just after a line break looks whole under either rule. An export always ends its rows, and a quoted cell must be closed, so both are refused when cut.
 
+## 9. A client that closes its sending side
+
+This pair came after the second reading.
+
+| Time | The node gets | Run 1 | Run 2 |
+|---|---|---|---|
+| 0 s | A connects | A proxy connects for an app, which sends `SET k old` | `slow-command \| nc -N` starts |
+| 1 s | `SET k new` on B, answered `OK` | The app has given up and closed, and writes again | Another app writes |
+| 2 s | `SET k old` and the end of the input on A, which takes the reply | The proxy passes both on | The command's output comes |
+| 3 s | `GET k` | Should give `new` | Should give `old` |
+
+The node answers A with `TRYAGAIN`, and lists `old` in the history. That undoes no confirmed write, and run 2 is told. Case: `sessions/proxy-brief-hold-replaces-next`, whose `--twin` is run 2.
+
+With no proxy and no rest, a client on another machine has either closed or half-closed. The packets are the same until the node sends a byte. If the reply's first byte depends on the key, only an error's is safe to send.
+
 ## Second reading
 
 A model that wrote none of these tried to tell each pair apart, on paper, from the tables and the manual. It ran no case.
@@ -139,7 +152,7 @@ A model that wrote none of these tried to tell each pair apart, on paper, from t
 | 7 | Stands, but **not for a large burst to an app on the node's machine** | A far kernel's window need not shrink for 100 unread values, and the protocol has no ack by the app. Whether a watch ends once the window has closed was not checked. |
 | 8 | Stands, as a trade | CSV has no length and no end mark. |
 
-**A first write that is already in the node.** The node has its bytes before it has the second's, and can see that. It should start the second only once each earlier connection of that address has been parsed, and has started its writes of that key. That answer suits both runs, so this is no limit. The record breaks no guarantee, since the first write had no answer yet. It stays a known issue until the wait is built, or measured and rejected.
+**A first write that is already in the node.** The node has its bytes before it has the second's, and can see that. It should start the second only once each earlier connection of that address has been parsed, and has started its writes of that key. That answer suits both runs, so this is no limit. The record breaks no guarantee, since the first write had no answer yet. [The wait has since been built](order-of-arrival.md), and was measured and rejected for input that is not parsed yet.
 
 **A put that the Go client resends.** Both runs of pair 5 are second attempts. The client knows that, and its token brings East the doubt, so East can tell them from a first attempt. One answer then keeps the guarantees in both: `UNCERTAIN`, until East has heard from every node that may have run the ID. In run 2 that delays 10 units until the heal or a write-off, as a share that is out of reach does. A first attempt, which is nearly every put, would not wait. Giving the units breaks two promises in run 1: that a stock holds, and that no retry of that client takes effect twice. [That is fixed](../bugs/resent-put-was-spent-twice.md), for any client that carries its token.
 

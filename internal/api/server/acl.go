@@ -88,7 +88,7 @@ func (c *conn) editUsers(subcommand string, edits []users.Edit) (changed int, ok
 		c.out.Error("TRYAGAIN this node is alone")
 		return 0, false
 	}
-	c.sock.leave()
+	c.leave()
 	ctx, cancel := context.WithTimeout(context.Background(), s.hold)
 	defer cancel()
 	err := users.ErrAuthorChanged

@@ -31,7 +31,7 @@ func (c *conn) carryFile(args [][]byte) {
 		c.out.Error(errSyntax)
 		return
 	}
-	c.sock.leave()
+	c.leave()
 	ctx, cancel := context.WithTimeout(context.Background(), c.server.hold)
 	defer cancel()
 	var p carry.Progress

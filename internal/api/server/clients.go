@@ -201,7 +201,7 @@ func (c *conn) describeClients(words []string) {
 		c.out.Error(refusal)
 		return
 	}
-	c.sock.leave() // thousands of lines would hold up the node's loop
+	c.leave() // thousands of lines would hold up the node's loop
 	var text strings.Builder
 	for _, l := range c.listClients(filters) {
 		text.WriteString(l.line(c.now))
@@ -214,7 +214,7 @@ func (c *conn) killClients(words []string) (killed int, refusal string) {
 	if refusal != "" {
 		return 0, refusal
 	}
-	c.sock.leave()
+	c.leave()
 	chosen := c.listClients(filters)
 	for _, l := range chosen {
 		if l.conn == c {

@@ -120,7 +120,7 @@ func (c *conn) selectFrom(s *store.Store, k *call, gate *fresh.Gate, tear *fresh
 		return reply()
 	}
 	c.fetched.infos, settled = nil, true
-	if c.sock.leave(); !(paced{c: c, deadline: k.arrived + c.server.hold}).through(c.server.gates.members, func() bool {
+	if c.leave(); !(paced{c: c, deadline: k.arrived + c.server.hold}).through(c.server.gates.members, func() bool {
 		room := c.replyRoom()
 		switch within(collection.MaxWork, room); {
 		case budget.Bytes < 0 && room >= maxReplyBytes+record.MaxValueBytes:

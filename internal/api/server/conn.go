@@ -11,7 +11,7 @@ import (
 )
 
 // A conn is one app connection, which is one session. Only its own task
-// touches it, apart from stopping and the socket's wake.
+// touches it, apart from its atomic fields and the socket's wake.
 type conn struct {
 	server   *Server
 	sock     *socket
@@ -19,6 +19,7 @@ type conn struct {
 	opened   time.Duration
 	stopping atomic.Bool
 	expired  atomic.Bool // see expire
+	awaited  atomic.Bool // another connection has waited for a write of its present pipeline; see ride
 
 	in      resp.Parser
 	out     resp.Writer
@@ -87,7 +88,7 @@ func (c *conn) serve() {
 	defer c.stopListening()
 	defer c.stopBlocking()
 	defer func() {
-		c.releaseRivals()
+		c.giveUpPlaces()
 		c.addBacklog(-c.waiting)
 		c.portion.open, c.paused, c.pieces = 0, false, nil
 		c.tellOpen()
@@ -101,7 +102,7 @@ func (c *conn) serve() {
 		c.advance()
 		c.parse()
 		c.advance()
-		if c.exhausted || c.ended || c.paused || len(c.pieces) > 0 {
+		if c.keepPlace(); c.exhausted || c.ended || c.paused || len(c.pieces) > 0 {
 			c.sock.leaveLine(c.sock.inputs.Load())
 		} else if !c.sock.ended.Load() {
 			c.sock.leaveLine(c.sock.taken)

@@ -105,5 +105,6 @@ func (c *conn) retireScouted(k *call) {
 	c.scouted, c.readThrough = max(0, c.scouted-1), max(0, c.readThrough-1)
 	if c.hurried && k == &c.queue[len(c.queue)-1] {
 		c.hurried, c.replied = false, replySizes{}
+		c.awaited.Store(false)
 	}
 }

@@ -26,7 +26,7 @@ func (c *conn) flushKeys(args [][]byte) {
 		c.out.Error(errSyntax)
 		return
 	}
-	c.sock.leave()
+	c.leave()
 	b := c.server.backend
 	c.now = b.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), c.server.backstop)

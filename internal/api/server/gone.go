@@ -68,6 +68,14 @@ func (c *conn) look() bool {
 // caller is nil unless the connection stands in for one.
 func (c *conn) caller() *caller { return c.sock.caller }
 
+// appsMachine is that of the caller, if there is one.
+func (c *conn) appsMachine() uint64 {
+	if caller := c.caller(); caller != nil {
+		return caller.machine
+	}
+	return c.machine
+}
+
 // A sending is who sent a request, and between what times.
 type sending struct {
 	guard.Writer
@@ -79,11 +87,11 @@ type sending struct {
 }
 
 func (c *conn) sendingOf(k *call) sending {
-	s := sending{Writer: guard.Writer{Machine: c.machine, Conn: c.id}, sock: &c.sock.endpoint, first: k.replayable, by: k.arrived}
+	s := sending{Writer: guard.Writer{Machine: c.appsMachine(), Conn: c.id}, sock: &c.sock.endpoint, first: k.replayable, by: k.arrived}
 	fresh := c.quietSince == 0
 	if caller := c.caller(); caller != nil {
 		var silence time.Duration
-		s.Machine, s.sock, s.first = caller.machine, &caller.sock, false
+		s.sock, s.first = &caller.sock, false
 		now := c.server.backend.Now() // first, so that a pause between the two clocks hides no rival
 		silence, fresh = caller.silence()
 		s.quietSince = now - silence
@@ -128,7 +136,7 @@ func (c *conn) startParked() {
 		started++
 	}
 	if c.parked = slices.Delete(c.parked, 0, started); len(c.parked) > 0 {
-		c.wakeBy(c.now + farewellPoll)
+		c.wakeBy(c.parked[0].wakeAt(c.now))
 	}
 }
 
@@ -140,13 +148,12 @@ func (c *conn) handOver(f *flight) bool {
 	c.awaitTurn(&f.sent)
 	s.starting.Lock()
 	defer s.starting.Unlock()
-	held := c.now < f.request.Deadline && (s.parked.blocks(f, c.sock, c.now) || s.rivals.Held(f.sent.Writer, f.request.Ops))
+	held := c.awaitsEarlier(f) || c.now < f.request.Deadline && s.rivals.Held(f.sent.Writer, f.request.Ops)
 	if !settled || held || !c.notePops(f) || !c.settle(f) || c.awaitsProxy(f) || f.gone && !c.putInOrder(f) {
-		s.parked.add(f, c.sock, c.now)
+		c.takeTickets()
 		return false
 	}
-	s.parked.remove(f)
-	if s.rivals.Release(f.sent.Writer); len(f.request.Ops) > 0 {
+	if s.letPass(f); len(f.request.Ops) > 0 {
 		f.request.Ops[0].Spared, f.sent.Left = c.spared(f), c.sock.ended.Load()
 		c.takeOff(f, s.rivals.Note(f.sent.Writer, f.request.Ops, f.sent.by))
 	}
@@ -232,16 +239,6 @@ func (c *conn) awaitsRivals(f *flight) (pending, changed bool) {
 	return pending && c.now < f.request.Deadline-c.server.hold/2, changed
 }
 
-// releaseRivals is for a connection that ends while they wait for it.
-func (c *conn) releaseRivals() {
-	if len(c.parked) > 0 {
-		c.server.starting.Lock()
-		defer c.server.starting.Unlock()
-		c.server.rivals.Release(c.parked[0].sent.Writer)
-		c.server.parked.remove(c.parked[0])
-	}
-}
-
 func (c *conn) refuseIf(f *flight, refuses func(*call) bool) {
 	c.sift(f, func(k *call, ops []record.Op) []record.Op {
 		if refuses(k) {
@@ -306,9 +303,15 @@ func (c *conn) stays(f *flight, toRefuse bool) (stays, sure bool) {
 		c.stayed = c.stayed || c.sock.delivered() > c.sentFirst
 		return true, c.stayed
 	case c.beginsReply(f):
-		if c.begun = '-'; !toRefuse {
-			c.begun = c.queue[0].firstByte()
+		first := byte('-')
+		if !toRefuse {
+			first = c.queue[0].firstByte()
 		}
+		if first == '-' && c.hungUp && c.sock.heldByPeer() { // so it need not be asked, at the price of its write
+			c.stayed = true
+			return true, true
+		}
+		c.begun = first
 		c.sock.send([]byte{c.begun})
 	}
 	return false, false

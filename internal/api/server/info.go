@@ -91,7 +91,7 @@ func (c *conn) countAtKeeper() (_ store.Page, ok bool) {
 	if !b.Serving(c.now) {
 		return store.Page{}, false
 	}
-	c.sock.leave()
+	c.leave()
 	ctx, cancel := context.WithTimeout(context.Background(), tokenWait)
 	defer cancel()
 	answer, ok := await(ctx, func(done func(cache.Answer)) {

@@ -56,7 +56,7 @@ func (c *conn) lcs(args [][]byte) {
 		c.out.Error(fmt.Sprintf("ERR values too large: the limit on the product of their lengths is %d", maxLCSCells))
 		return
 	case cells > maxLCSCells/256:
-		c.sock.leave()
+		c.leave()
 	}
 	switch text, runs := longestCommon(values[0], values[1]); {
 	case wantLength:

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"strings"
@@ -111,6 +112,29 @@ func TestAHalfClosedClientsScriptRunsBesideASetterOfAKeyThatItReads(t *testing.T
 	request.Done(order.Outcome{Results: []record.Result{{}, {}, {Old: []byte(":1\r\n")}}})
 	if reply, _ := io.ReadAll(theirs); string(reply) != ":1\r\n" {
 		t.Errorf("it got %q", reply)
+	}
+}
+
+// The first byte of these replies is not known, but the kernel can say whether a client of the node's machine is still there.
+func TestAHalfClosedClientOfTheNodesMachineIsNotRefusedForBeingAsked(t *testing.T) {
+	for command, rest := range map[string]time.Duration{"GETSET limit 1": 0, "EVAL return(1) 2 count limit": time.Second} {
+		f := start(t, Config{})
+		f.stall()
+		ours, theirs := connectedSockets(t)
+		sendWithClose(theirs, command)
+		serve := f.accept(ours, rest)
+		f.server.starting.Lock()
+		f.server.rivals.Note(guard.Writer{Machine: machineOf(theirs.LocalAddr())}, []record.Op{{Key: []byte("limit")}}, f.Now()+time.Second)
+		f.server.starting.Unlock()
+		go serve()
+		ops, _ := OpsOf(bytes.Fields([]byte(command))...)
+		f.awaitOps(len(ops))
+		request := f.takeWaiting()
+		if keys := writable(request.Ops); keys != strings.Fields(command)[len(ops)] {
+			t.Errorf("%s may write %q", command, keys)
+		}
+		request.Done(f.expiry)
+		_, _ = io.ReadAll(theirs)
 	}
 }
 

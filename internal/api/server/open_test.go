@@ -3,12 +3,10 @@ package server
 import (
 	"bytes"
 	"testing"
-
-	"atoll/internal/island/order"
 )
 
 // Neither write has been answered, so both orders are right, but an app may count on the order in which it sent them.
-// A node cannot know what a connection has until it has read that far.
+// A node cannot know what a connection has until it has parsed that far.
 func TestOpenAWriteBehindALongPipelineIsOvertakenOnAnotherConnection(t *testing.T) {
 	f := start(t, Config{})
 	first, second := f.dial(), f.dial()
@@ -26,12 +24,4 @@ func TestOpenAWriteBehindALongPipelineIsOvertakenOnAnotherConnection(t *testing.
 	if second.send("GET k"); second.reply() == "old" {
 		t.Log("expected failure: the write that was sent first came last")
 	}
-}
-
-// The SET may be another app's, and the RENAME must then run.
-func TestOpenADepartedClientsRenameMovesTheValueThatGotAheadOfIt(t *testing.T) {
-	if ops := handedOver(t, "RENAME a b", "SET a next", order.Saved, true); len(ops) == 0 {
-		t.Fatal("it was left out, which is not the expected failure")
-	}
-	t.Log("expected failure: it ran after the SET")
 }

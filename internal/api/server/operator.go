@@ -24,7 +24,7 @@ var operatorCommands = []*command{
 }
 
 func (c *conn) mesh(args [][]byte) {
-	c.sock.leave()
+	c.leave()
 	ctx, cancel := context.WithTimeout(context.Background(), c.server.hold)
 	defer cancel()
 	report, err := c.server.backend.(Operator).Report(ctx)
@@ -49,7 +49,7 @@ func (c *conn) forget(args [][]byte) {
 		c.out.Error(errSyntax)
 		return
 	}
-	c.sock.leave()
+	c.leave()
 	ctx, cancel := context.WithTimeout(context.Background(), c.server.hold)
 	defer cancel()
 	switch changed, err := c.server.backend.(Operator).Forget(ctx, string(args[1]), lost); {

@@ -64,7 +64,7 @@ func (p paced) readHistory(turn func() bool) (inTime bool) {
 }
 
 func (p paced) Inspect(key []byte) store.Info {
-	p.c.sock.leave()
+	p.c.leave()
 	part := p.part
 	part.Now = p.c.now
 	if part.Room = maxReplyBytes; part.Paged {
@@ -94,7 +94,7 @@ func (p paced) judgeVersion(key []byte, info *store.Info) {
 }
 
 func (p paced) Query(q store.Query) (store.Page, error) {
-	p.c.sock.leave()
+	p.c.leave()
 	if !q.Listing.Sorted() {
 		return p.Store.Query(q)
 	}

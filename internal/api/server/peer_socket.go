@@ -21,8 +21,8 @@ type diagRequest struct {
 	Cookie             int64
 }
 
-// unreadAt is the offset of idiag_rqueue in an answer.
-const unreadAt = unix.SizeofNlMsghdr + 56
+// The offsets of idiag_rqueue and idiag_inode in an answer.
+const unreadAt, inodeAt = unix.SizeofNlMsghdr + 56, unix.SizeofNlMsghdr + 68
 
 var (
 	diagMu     sync.Mutex
@@ -32,7 +32,15 @@ var (
 )
 
 // unreadByPeer is how many bytes wait in the app's own socket. It is not known for an app on another machine.
-func (e *endpoint) unreadByPeer() (bytes int, known bool) {
+func (e *endpoint) unreadByPeer() (bytes int, known bool) { return e.ofPeer(unreadAt) }
+
+// heldByPeer reports whether an app of this machine still has its socket open.
+func (e *endpoint) heldByPeer() bool {
+	inode, _ := e.ofPeer(inodeAt)
+	return inode != 0
+}
+
+func (e *endpoint) ofPeer(field int) (_ int, known bool) {
 	request := diagRequest{Protocol: unix.IPPROTO_TCP, Cookie: -1}
 	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	_ = e.raw.Control(func(fd uintptr) {
@@ -47,11 +55,11 @@ func (e *endpoint) unreadByPeer() (bytes int, known bool) {
 		return 0, false
 	}
 	answer := message[:cap(message)] // the kernel has queued it by now
-	if n, _ := unix.Read(fd, answer); n < unreadAt+4 || binary.NativeEndian.Uint16(answer[4:]) != unix.SOCK_DIAG_BY_FAMILY ||
+	if n, _ := unix.Read(fd, answer); n < field+4 || binary.NativeEndian.Uint16(answer[4:]) != unix.SOCK_DIAG_BY_FAMILY ||
 		answer[unix.SizeofNlMsghdr+1] == unix.BPF_TCP_LISTEN { // which has only the port in common
 		return 0, false
 	}
-	return int(binary.NativeEndian.Uint32(answer[unreadAt:])), true
+	return int(binary.NativeEndian.Uint32(answer[field:])), true
 }
 
 func diagAddress(address unix.Sockaddr, _ error) (family uint8, port [2]byte, addr [16]byte) {

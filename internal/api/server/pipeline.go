@@ -27,7 +27,9 @@ type pipeline struct {
 	builders     int            // started writes in the queue that have an op which builds
 	lateBytes    int            // the part of that which was taken in past the limits; see shed
 	lag          time.Duration  // how long the last write was in the queue
+	retired      int            // calls that advance has yet to take off the front; the counts below leave them out
 	passed       int            // calls at the front that later writes need not wait for
+	listed       int            // calls at the front with no write that is in no round; see waitlist
 	questioned   int            // those of them that askAhead has looked at
 	counted      int            // those of them that a write has come behind
 	reading      map[uint64]int // how many of those read a key, by its hash
@@ -61,6 +63,9 @@ type call struct {
 	window   *window      // of a scan, if its user may not see all
 
 	increment int64 // its number in the trail, or that of a run's last
+
+	round  uint64  // of a write that has had to wait; see waitlist
+	ticket *ticket // until its request has that
 
 	run        *lateRun // if set, this is many commands
 	flight     *flight  // a started write is ops first to end of this request
@@ -156,19 +161,20 @@ func (c *conn) advance() {
 	c.judgeResend(false)
 	for len(c.queue) > 0 {
 		for c.passed < len(c.queue) && c.pass(&c.queue[c.passed]) {
+			c.giveUpPlace(&c.queue[c.passed])
 			c.passed++
 		}
 		c.launch()
 		c.collect()
 		c.ask()
 		c.askAhead()
-		answered := 0
 		c.unstarted = false
-		for answered < len(c.queue) && c.answer(&c.queue[answered]) {
-			c.retire(&c.queue[answered])
-			answered++
+		for c.retired < len(c.queue) && c.answer(&c.queue[c.retired]) {
+			c.retire(&c.queue[c.retired])
+			c.retired++
 		}
-		if answered == 0 && !c.unstarted {
+		answered := c.retired
+		if c.retired = 0; answered == 0 && !c.unstarted {
 			return
 		}
 		if answered == len(c.queue) && cap(c.queue) <= requestOps {
@@ -213,7 +219,8 @@ func (c *conn) retire(k *call) {
 		c.countReads(k, -1)
 	}
 	c.passed, c.asked = max(0, c.passed-1), max(0, c.asked-1)
-	c.questioned = max(0, c.questioned-1)
+	c.questioned, c.listed = max(0, c.questioned-1), max(0, c.listed-1)
+	c.giveUpPlace(k)
 	c.retireScouted(k)
 	if k.increment != 0 {
 		c.trail.Answered(k.increment)

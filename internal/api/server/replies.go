@@ -54,7 +54,7 @@ func (c *conn) reserve(bytes int) bool {
 		c.account(before)
 		return false
 	}
-	c.sock.leave()
+	c.leave()
 	// Fresh pages are slow to come, and the loop may be waiting for this thread.
 	if buf := c.out.Buf; cap(buf)-len(buf) < bytes {
 		grown := make([]byte, len(buf)+max(bytes, len(buf)/4))
@@ -89,7 +89,7 @@ func (c *conn) unread() int { return len(c.out.Buf) + c.sock.unsent() }
 // even those pile up, they are only counted; see late.
 func (c *conn) clogged() bool {
 	for c.choked = false; !c.choked && c.unread() > smallShareBytes; {
-		c.sock.leave()
+		c.leave()
 		if c.flush(); c.unread() <= c.share(maxUnreadBytes) {
 			break
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 // A read between two writes of its key waits for the first, and the second waits for it. A pipeline of those takes a round
-// trip for each. Once it has no time for that, its reads ride to the host among its writes, as those of a transaction do.
+// trip for each. Once it has no time for that, or holds up another connection, its reads ride to the host among its writes, as those of a transaction do.
 
 // ridingBytes is the most that a collection may take in the store, for a read of any number of its members to ride.
 const ridingBytes = order.MaxToldBytes / 4
@@ -24,7 +24,8 @@ func (c *conn) ride() bool {
 	}
 	k := &c.queue[c.scouted]
 	// Only time that has passed counts. The write behind the read is safer here, where a close of its connection is still seen.
-	if c.permit(k); !k.is(read) || k.fetch != nil || !c.authed || c.now-k.arrived < c.server.hold/8 || c.now >= k.arrived+c.server.hold || c.awaitsUsers(k) {
+	hasTime := c.now-k.arrived < c.server.hold/8 && !c.awaited.Load()
+	if c.permit(k); !k.is(read) || k.fetch != nil || !c.authed || hasTime || c.now >= k.arrived+c.server.hold || c.awaitsUsers(k) {
 		return false
 	}
 	if c.queuedBytes > c.share(maxQueuedBytes) || c.server.writeBytes.Load() > maxWriteBytes/2 { // each counts as a large value

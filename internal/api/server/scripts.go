@@ -131,7 +131,7 @@ func (c *conn) findScript(name string, given []byte) (source, refusal string) {
 		return "", errNoScript
 	}
 	if source = string(given); len(source) > shortScriptBytes {
-		c.sock.leave()
+		c.leave()
 	}
 	if _, refusal = compile(source); refusal == "" {
 		s.remember(name, source)

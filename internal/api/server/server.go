@@ -150,7 +150,7 @@ type Server struct {
 	poller   *Poller
 	starting sync.Mutex   // see handOver
 	rivals   guard.Rivals // under that
-	parked   parkedKeys   // and so is this
+	waitlist waitlist     // and so is this
 
 	mu     sync.Mutex      // guards the fields below
 	conns  map[int64]*conn // by ID
@@ -172,7 +172,7 @@ func New(cfg Config, backend Backend) (*Server, error) {
 	cfg.AuthWait, cfg.DeadWait = cmp.Or(cfg.AuthWait, defaultAuthWait), cmp.Or(cfg.DeadWait, defaultDeadWait)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	s := &Server{
-		process: rand.Uint64(), gates: newGates(), poller: poller, parked: parkedKeys{},
+		process: rand.Uint64(), gates: newGates(), poller: poller, waitlist: waitlist{byKey: map[uint64][]*ticket{}},
 		cfg: cfg, backend: backend, started: backend.Now(),
 		hold: cfg.Timeout * 96 / 100, readHold: cfg.Timeout * 98 / 100, backstop: cfg.Timeout * 99 / 100,
 		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"atoll/internal/api/guard"
@@ -35,12 +36,13 @@ func TestADepartedClientsCommandUndoesNoLaterWriteWithoutATrace(t *testing.T) {
 	}
 }
 
-// behindItsPipeline gives the ops of a departed client's command that has waited behind a read, while a rival was saved.
+// behindItsPipeline gives the ops of a departed client's command that has waited unparsed behind a large write, while a rival was saved.
 func behindItsPipeline(t *testing.T, command, rival string) []record.Op {
 	f := start(t, Config{})
 	f.stall()
+	f.allowance.Store(&order.Allowance{Bytes: order.BulkBytes})
 	leaver, app := f.dial(), f.dial()
-	leaver.send("SET a 1", "MGET a k", command)
+	leaver.send("SET a "+strings.Repeat("x", 2*order.BulkBytes), command)
 	f.awaitOps(1)
 	first := f.takeWaiting()
 	leaver.Close()

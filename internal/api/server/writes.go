@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -30,14 +31,18 @@ type flight struct {
 	shared  bool // by several commands
 
 	sent      sending
-	parking   *parking // nil unless it, or another, has had to wait
-	increment int64    // the number of its last, if it has any
-	contested bool     // see overtaken
-	gone      bool     // its client has
-	reordered bool     // and so its ops may not be those of its commands
-	shielded  bool     // see shield
+	increment int64 // the number of its last, if it has any
+	contested bool  // see overtaken
+	gone      bool  // its client has
+	reordered bool  // and so its ops may not be those of its commands
+	shielded  bool  // see shield
 	started   bool
 	earlier   waves // see putInOrder
+
+	round    uint64 // of its tickets; 0 until it has had to wait
+	tickets  []*ticket
+	follows  *ticket       // another's, while it waits for that
+	patience time.Duration // when it stops waiting
 }
 
 // start adds a write to a request, or refuses it. It reports false if the
@@ -96,7 +101,8 @@ func (c *conn) board(k *call, ops []record.Op) {
 	}
 	deadline := k.arrived + c.server.hold
 	old, alone := c.keysHold(ops)
-	if f := c.filling; f != nil && (alone || f.request.Deadline != deadline ||
+	next := &c.queue[c.passed] // k, or the write that it rides ahead of
+	if f := c.filling; f != nil && (alone || f.round != next.round || f.request.Deadline != deadline ||
 		len(f.request.Ops)+len(ops) > requestOps || f.weight+size > c.requestLimit() || f.old+old > requestOldBytes) {
 		c.launch()
 	}
@@ -105,9 +111,12 @@ func (c *conn) board(k *call, ops []record.Op) {
 		if alone {
 			room = len(ops)
 		}
-		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Need: c.brought, Session: uint32(c.id), Deadline: deadline}, sent: c.sendingOf(k)}
+		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Need: c.brought, Session: uint32(c.id), Deadline: deadline}, sent: c.sendingOf(k), round: next.round}
 	}
 	f := c.filling
+	if k.ticket != nil {
+		f.tickets, k.ticket = append(f.tickets, k.ticket), nil
+	}
 	f.shared = len(f.request.Ops) > 0
 	f.increment = max(f.increment, k.increment)
 	k.flight, k.first, k.end = f, len(f.request.Ops), len(f.request.Ops)+len(ops)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What a node leaves out of a closed client's write is in its key's history, or is counted if it has no value.
 
-Trigger: a write waits a round trip behind a read in its pipeline, on a far keeper or cache. Its client closes, and another write of
+Trigger: a write waits a round trip behind more reads than a node parses ahead, on a far keeper or cache. Its client closes, and another write of
 the key gets ahead, on that node or another. Or a rested connection writes and closes, a second after its machine has set the key.
 Usage: python3 FILE ATOLL_BINARY [--control]    (in the control the client waits for its replies)
 """
@@ -15,6 +15,7 @@ from lib.up import Sites, radio, site
 
 Command = tuple[Any, ...]
 SCRIPT = "redis.call('SET', KEYS[1], 'old')"
+READS = 4200
 # The closed client's write, the one that gets ahead and its node, the read of the key, and the value that must be somewhere.
 PAIRS: list[tuple[Command, Command, str | None, Command, str | None]] = [
     (("SET", "K", "old"), ("SET", "K", "new"), None, ("GET", "K"), "old"),
@@ -49,9 +50,9 @@ def overtake(mesh: Sites, node: str, key: str, old: Command, new: Command, new_n
     first, second = mesh.client(node), mesh.client(new_node)
     first.insist("GET", "busy")
     second.insist("GET", "busy")
-    first.send(("SET", "busy", 1), ("MGET", "busy", key), old)
+    first.send(("SET", "busy", 1), *[("MGET", "busy", key)] * READS, old)
     sleep(0.02)
-    for _ in range(3 * CONTROL):
+    for _ in range((READS + 2) * CONTROL):
         first.reply()
     first.close()
     second.insist(*new)

@@ -2,7 +2,7 @@
 """A write whose app has closed must not undo the removal that the app then saves (A7).
 
 Trigger: a write waits a round trip behind a read in its pipeline, on a far keeper. The app closes, and removes members or takes a value there,
-or deletes the hash on another node. The old ZADD, HSET, script or MSET runs last, and its member is back.
+or deletes the hash on another node. On one node the writes keep their order. After the other node's DEL, the old HSET runs last, and its field is back.
 Cause: the removal may be a worker's that has just emptied its queue, and the write must then run (A9). No node can tell which it is.
 It showed in every run.
 Usage: python3 FILE ATOLL_BINARY [--control]    (in the control the app waits for its replies)

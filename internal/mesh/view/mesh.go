@@ -119,7 +119,7 @@ func New(cfg Config, now time.Duration) (*Mesh, error) {
 		leaf:      leafState{apartAt: never},
 		plan:      plan{at: never, last: longAgo, dialAt: never},
 		probes:    newProbes(cfg.Seeds, now),
-		search:    search{beganAt: longAgo, until: longAgo, lostAt: longAgo, waveAt: now, dueAt: never},
+		search:    search{beganAt: longAgo, until: longAgo, lostAt: longAgo, waveAt: now, dueAt: never, turn: int(cfg.Boot % maxNodes)},
 		flaps:     flaps{Service: Service{At: never}, history: map[*node]*history{}},
 		pace:      pace{due: never},
 		greetAt:   never,

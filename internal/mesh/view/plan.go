@@ -38,6 +38,7 @@ type plan struct {
 	top      *node // of this node's cell
 
 	wanted       []*node
+	remote       int // how many of them are gateways of sites that have never had a link to this one
 	dialAt       time.Duration
 	remoteRedial time.Duration
 
@@ -72,7 +73,7 @@ func (m *Mesh) replan(now time.Duration) {
 	p.gateway = places[m.self.slot].inCell < gateways
 	m.learnNearSites()
 
-	p.wanted = p.wanted[:0]
+	p.wanted, p.remote = p.wanted[:0], 0
 	remoteAddresses := 0
 	for _, n := range m.ranked() {
 		n.hub = n.member && places[n.slot].inCell < hubs
@@ -96,7 +97,7 @@ func (m *Mesh) replan(now time.Duration) {
 			if !p.gateway || places[n.slot].inCell >= gateways {
 				continue // the gateways find out whether the sites can link at all
 			}
-			remoteAddresses += len(n.addresses)
+			p.remote, remoteAddresses = p.remote+1, remoteAddresses+len(n.addresses)
 		}
 		p.wanted = append(p.wanted, n)
 	}

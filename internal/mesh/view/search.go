@@ -32,6 +32,9 @@ const (
 	searchGap = 80 * time.Millisecond
 	// firstSought is how many more nodes of a quiet site the first wave dials. Each wave doubles that.
 	firstSought = 2
+	// An island has wavePackets for each wave's dials to sites that have never had a link to the dialler's, however many sites it has.
+	// Its gateways share them, and the nodes at the break share as many again. That covers all pairs of about a dozen sites.
+	wavePackets = 1500
 )
 
 // search is this node's part in its island's search.
@@ -53,12 +56,13 @@ type search struct {
 
 	hadQuiet bool // some link was, at the last step
 	waveAt   time.Duration
+	turn     int // among the wanted nodes
 	dueAt    time.Duration
 }
 
 // Searching reports whether nodes outside the view may yet prove to be in reach.
 func (v *View) Searching(now time.Duration) bool {
-	return v.Absent > 0 && (v.searchers || now < v.sweptAt)
+	return v.Absent > 0 && (v.searchers > 0 || now < v.sweptAt)
 }
 
 // noteSearch completes a new view.
@@ -68,13 +72,15 @@ func (m *Mesh) noteSearch(now time.Duration, v *View) {
 		old = v
 	}
 	for _, a := range v.Core {
-		v.searchers, v.SlowJoin = v.searchers || a.searching, max(v.SlowJoin, a.slowJoin)
+		if v.SlowJoin = max(v.SlowJoin, a.slowJoin); a.searching {
+			v.searchers++
+		}
 	}
 	if len(old.Members) == 1 && now >= s.until {
 		s.sweptAt = now + sweepPeriod
 	}
 	v.sweptAt, v.BrokeAt = s.sweptAt, s.brokeAt
-	if v.searchers && !old.searchers && !m.own.next.searching {
+	if v.searchers > 0 && old.searchers == 0 && !m.own.next.searching {
 		s.beganAt = now
 	}
 }
@@ -130,7 +136,7 @@ func (m *Mesh) stepSearch(now time.Duration) {
 		next.searching, next.slowJoin = searching, slowJoin
 		m.own.changedUrgently()
 	}
-	if s.hadQuiet || m.view.searchers && now < s.beganAt+searchLength {
+	if s.hadQuiet || m.view.searchers > 0 && now < s.beganAt+searchLength {
 		if now >= s.waveAt {
 			m.searchWave(now)
 		}
@@ -169,12 +175,8 @@ func (m *Mesh) seeks(s *site) bool {
 // searchWave dials the gateways that have been out of reach, and more members of each site that has fallen quiet.
 func (m *Mesh) searchWave(now time.Duration) {
 	m.search.waveAt = now + searchGap
-	if m.view.searchers && now < m.search.beganAt+searchLength {
-		for _, n := range m.plan.wanted {
-			if n.site != m.self.site {
-				m.dial(now, n)
-			}
-		}
+	if m.view.searchers > 0 && now < m.search.beganAt+searchLength {
+		m.dialGateways(now)
 	}
 	var done []*site
 	for _, nb := range m.neighbours {
@@ -196,6 +198,26 @@ func (m *Mesh) searchWave(now time.Duration) {
 			}
 		}
 		s.waveSize = min(2*s.waveSize, maxWave)
+	}
+}
+
+// dialGateways dials those of the near sites, and of the others in turn, as far as this node's share of a wave goes.
+func (m *Mesh) dialGateways(now time.Duration) {
+	s, wanted := &m.search, m.plan.wanted
+	share := wavePackets / (m.plan.remote + 1)
+	if m.own.next.searching {
+		share += wavePackets / m.view.searchers
+	}
+	first := s.turn
+	for i := range wanted {
+		switch n := wanted[(first+i)%len(wanted)]; {
+		case n.site == m.self.site:
+		case n.site.near:
+			m.dial(now, n)
+		case share > 0:
+			m.dial(now, n)
+			share, s.turn = share-len(n.addresses), (first+i+1)%len(wanted)
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ type View struct {
 	partsFrom []*site // of the nodes that members of this site are leaving
 
 	// See Searching.
-	searchers bool
+	searchers int
 	sweptAt   time.Duration
 }
 

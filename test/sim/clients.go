@@ -375,7 +375,9 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 		if a.Kind == check.Incr {
 			a.Value = check.Value(o.Results[0].Number)
 		}
-		c.checkSaved(a, o)
+		if !c.w.Unjudged {
+			c.checkSaved(a, o)
+		}
 		c.end(a, check.OK)
 	default:
 		c.w.failf("%s answered %+v to %+v", c.at.ID, o, a.Op)

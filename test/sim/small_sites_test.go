@@ -126,3 +126,49 @@ func (w *World) describeService(since time.Duration) string {
 	return fmt.Sprintf("%d reads: %.2f%% refused, %.2f%% held for 0.5 s; %d writes: p50 %v, p90 %v, p99 %v, longest %v",
 		reads, 100*float64(refused)/float64(reads), 100*float64(held)/float64(reads), len(waits), at(0.5), at(0.9), at(0.99), at(1))
 }
+
+const yardsAndATruck = `
+name: yards
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 3, ram_gib: [32, 16, 8], lan: &lan {rtt: 2ms, mbit: 100}}
+  - {name: b, nodes: 3, ram_gib: [8, 4], lan: *lan}
+  - {name: c, nodes: 3, ram_gib: [8, 4], lan: *lan}
+  - {name: t, nodes: 2, ram_gib: [4, 2], lan: *lan}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 20ms, mbit: 8}
+  - {name: ac, between: [a, c], kind: radio, rtt: 20ms, mbit: 8}
+  - {name: tb, between: [t, b], kind: wifi, rtt: 200ms, mbit: 4}
+`
+
+func TestATruckThatReturnsCostsAnotherYardNoAdvert(t *testing.T) {
+	sc, err := scenario.Parse([]byte(yardsAndATruck))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Parallel()
+	o := Defaults()
+	o.Keys, o.Log = 200, logWriter()
+	w, err := New(sc, *firstSeed, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	adverts := func() (sum uint64) {
+		for _, id := range []string{"c-0", "c-1", "c-2"} {
+			sum += w.Machine(id).Node.View().Self.Seq
+		}
+		return sum
+	}
+	w.Run(5 * time.Second)
+	w.Do("{do: link, name: tb, up: false}")
+	w.Run(5 * time.Second)
+	before := adverts()
+	w.Do("{do: link, name: tb, up: true}")
+	if w.Run(5 * time.Second); adverts() > before {
+		t.Errorf("site c issued %d adverts", adverts()-before)
+	}
+	if _, err := w.Finish(); err != nil {
+		t.Error(err)
+	}
+}

@@ -24,6 +24,8 @@ type Opening struct {
 	Dropped []Dropped // the latest first
 	// Continues is the host's last epoch, if no island can list what it dropped there. Otherwise it is none.
 	Continues Epoch
+	// Earlier is how far below this one the number of its run's first epoch is; see Run.
+	Earlier uint64
 }
 
 // Partial describes a run of epochs whose hosts had no whole copy. They know
@@ -122,14 +124,15 @@ func (p *Parent) Position() frontier.Frontier { return HeldBy(p.Holders) }
 func (o *Opening) Append(b []byte) []byte {
 	b = o.Start.Append(wire.AppendBytes(o.Epoch.Append(b), o.Standby))
 	b = o.HostLacks.Append(o.Partial.Append(wire.AppendList(b, o.Parents, Parent.append)))
-	return o.Continues.Append(wire.AppendList(wire.AppendList(b, o.Rivals, Epoch.Append), o.Dropped, Dropped.Append))
+	b = o.Continues.Append(wire.AppendList(wire.AppendList(b, o.Rivals, Epoch.Append), o.Dropped, Dropped.Append))
+	return wire.AppendUint(b, o.Earlier)
 }
 
 // ReadOpening reads what Opening.Append wrote.
 func ReadOpening(r *wire.Reader) *Opening {
 	o := &Opening{Read(r), r.Text(), frontier.ReadDot(r), wire.ReadList(r, readParent), ReadPartial(r), frontier.Read(r),
-		wire.ReadList(r, Read), wire.ReadList(r, ReadDropped), Read(r)}
-	if o.Start.Seq == 0 || o.Start.Seq > math.MaxInt64 {
+		wire.ReadList(r, Read), wire.ReadList(r, ReadDropped), Read(r), r.Uint()}
+	if o.Earlier > o.Epoch.Number || o.Start.Seq == 0 || o.Start.Seq > math.MaxInt64 {
 		r.Fail()
 	}
 	return o

@@ -73,11 +73,11 @@ func TestACallerWaitsForThePartnerOfAHostThatItCannotSeeYet(t *testing.T) {
 	e.view, e.call = &view.View{}, newCall(epoch.Epoch{Number: 2, Host: "a"})
 	theirs := epoch.Epoch{Number: 1, Host: "b"}
 	e.call.add(reportedAt, report{from: epoch.Holder{Node: "b"}, followed: theirs, role: hosting})
-	if until := e.leadersDue(); until != reportedAt+longWait {
+	if until := e.leadersDue(epoch.Epoch{}); until != reportedAt+longWait {
 		t.Errorf("with the host's report, it waits until %v", until)
 	}
 	e.call.add(reportedAt, report{from: epoch.Holder{Node: "c"}, followed: theirs, role: standingBy})
-	if until := e.leadersDue(); until != 0 {
+	if until := e.leadersDue(epoch.Epoch{}); until != 0 {
 		t.Errorf("with both reports, it waits until %v", until)
 	}
 }

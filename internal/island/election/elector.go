@@ -114,7 +114,7 @@ type Elector struct {
 	lastCallAt       time.Duration
 	answering, rival epoch.Epoch // the call last reported to, and the one before
 	reportedAt       time.Duration
-	toldAnother      bool // it has reported to another node since it last followed an epoch
+	toldAnother      bool // since it followed its epoch, it has reported to another caller than that one's host
 	early            []earlyReport
 
 	leading
@@ -156,8 +156,8 @@ func (e *Elector) Partial() *epoch.Partial {
 
 // Open reports whether the elected node is hosting the epoch that this node follows.
 func (e *Elector) Open() bool {
-	o := e.electedNotice().opening
-	return o != nil && o.Epoch == e.following.Epoch
+	n := e.electedNotice()
+	return n.open && n.duty == e.following.Epoch
 }
 
 // OpenHost is the ID of that node, or "" unless Open.
@@ -237,13 +237,12 @@ func (e *Elector) post() {
 	if e.role != follower {
 		n.duty = e.following.Epoch
 	}
-	if e.role == hosting && !e.Node.Sealed() {
+	if n.open = e.role == hosting && !e.Node.Sealed(); e.call != nil {
+		n.calls, n.after, n.dropped, n.invites = e.call.epoch, e.following.Epoch, e.callsWithout(), e.call.invites
+	} else if n.open {
 		n.opening = e.following
 	}
-	if e.call != nil {
-		n.calls, n.after, n.dropped = e.call.epoch, e.following.Epoch, e.callsWithout()
-	}
-	if n.duty != e.posted.duty || n.calls != e.posted.calls || n.opening != e.posted.opening {
+	if n.duty != e.posted.duty || n.calls != e.posted.calls || n.open != e.posted.open || n.opening != e.posted.opening {
 		e.posted, e.notice = n, n.encode()
 	}
 }
@@ -251,11 +250,12 @@ func (e *Elector) post() {
 func (e *Elector) followElected(now time.Duration) {
 	n := e.electedNotice()
 	switch o := n.opening; {
+	case n.invites && e.Open():
 	case !n.calls.None():
 		// The enlistment can overtake the advert that ends the call.
 		if n.calls != e.following.Epoch {
 			e.Node.Reporting(n.calls.Host, n.dropped)
-			if !e.leavesToStandby(now, n.calls) {
+			if !e.leavesToStandby(now, n) {
 				e.answer(now, n.calls, n.after)
 			}
 		}
@@ -267,13 +267,13 @@ func (e *Elector) followElected(now time.Duration) {
 	}
 }
 
-// leavesToStandby reports whether this node is a leaf whose standby will answer a call. That is nearly always
-// enough, so hundreds of leaves need not report unless the call lasts.
-func (e *Elector) leavesToStandby(now time.Duration, call epoch.Epoch) bool {
-	if call != e.lastCall {
-		e.lastCall, e.lastCallAt = call, now
+// leavesToStandby reports whether this node is a leaf, or its own host invites others, and its standby will answer the call.
+// That is nearly always enough, so hundreds of nodes need not report unless the call lasts.
+func (e *Elector) leavesToStandby(now time.Duration, n notice) bool {
+	if n.calls != e.lastCall {
+		e.lastCall, e.lastCallAt = n.calls, now
 	}
-	return e.view.Self.Leaf && now-e.lastCallAt < reportEvery && slices.ContainsFunc(e.notices, func(p posted) bool {
+	return (e.view.Self.Leaf || n.invites && n.duty == e.following.Epoch) && now-e.lastCallAt < reportEvery && slices.ContainsFunc(e.notices, func(p posted) bool {
 		return p.duty == e.following.Epoch && p.by.ID == e.following.Standby
 	})
 }
@@ -320,7 +320,7 @@ func (e *Elector) Rivals() []fresh.Rival { return e.rivalsOf(e.following) }
 func (e *Elector) rivalsOf(o *epoch.Opening) (rivals []fresh.Rival) {
 	for _, p := range e.notices {
 		if !p.duty.None() && p.duty != o.Epoch && !o.Seals(p.duty) {
-			rivals = append(rivals, fresh.Rival{Node: p.by.ID, Epoch: p.duty, Open: p.opening != nil})
+			rivals = append(rivals, fresh.Rival{Node: p.by.ID, Epoch: p.duty, Open: p.open})
 		}
 	}
 	return rivals
@@ -341,7 +341,7 @@ func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {
 
 func (e *Elector) answer(now time.Duration, call, after epoch.Epoch) {
 	if call != e.answering || now-e.reportedAt >= reportEvery {
-		e.reportedAt, e.toldAnother = now, true
+		e.reportedAt = now
 		e.Node.SendUp(now, e.report(now, call, after).encode())
 	}
 }
@@ -349,7 +349,8 @@ func (e *Elector) answer(now time.Duration, call, after epoch.Epoch) {
 // report seals this node's duty, unless the call is too low to replace it.
 func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 	p := report{answers: call, followed: e.following.Epoch, partial: e.Partial(), overslept: e.overslept, dropped: e.Dropped()}
-	p.clock = e.Clock.Offer(now)
+	e.toldAnother = e.toldAnother || call.Host != p.followed.Host || call.Boot != p.followed.Boot
+	p.clock, p.toldAnother = e.Clock.Offer(now), e.toldAnother
 	if after.None() {
 		p.waitedOut = e.waitedOut(now)
 	}
@@ -407,7 +408,8 @@ func (e *Elector) OnEnlist(now time.Duration, peer string, r *wire.Reader) error
 	if o.Epoch.Host != peer || o.Standby != e.ID {
 		return wire.ErrMalformed
 	}
-	if e.tooLow(o.Epoch) || !e.mayLeaveFor(o) {
+	// Another caller may have counted on this node's seal as the end of the run.
+	if e.tooLow(o.Epoch) || !e.mayLeaveFor(o) || o.Earlier > 0 && e.toldAnother {
 		e.Links.Send(peer, link.Write, wire.AppendUint(o.Epoch.Tag().Message(wire.KindDecline), e.highest))
 		return nil
 	}

@@ -30,6 +30,8 @@ type mesh struct {
 	origins frontier.Origin
 	opened  map[epoch.Epoch]*epoch.Opening
 	starts  map[frontier.Dot]bool
+	served  []*epoch.Opening // that their standbys have followed
+	reports map[string]int   // by sender
 }
 
 // A node stands in for all but the Elector. Its host saves one record in each epoch, and its island has it at once.
@@ -46,7 +48,7 @@ type node struct {
 
 // newMesh names its nodes "a", "b" and so on, and lets them elect a host.
 func newMesh(t *testing.T, size int) *mesh {
-	m := &mesh{t: t, now: time.Second, random: rand.New(rand.NewPCG(1, 1)), opened: map[epoch.Epoch]*epoch.Opening{}, starts: map[frontier.Dot]bool{}}
+	m := &mesh{t: t, now: time.Second, random: rand.New(rand.NewPCG(1, 1)), opened: map[epoch.Epoch]*epoch.Opening{}, starts: map[frontier.Dot]bool{}, reports: map[string]int{}}
 	for i := range size {
 		n := &node{mesh: m, advert: view.Advert{ID: string(rune('a' + i)), RAM: uint64(size - i), Standing: view.Ready, DiskOK: true}}
 		n.boot(0)
@@ -104,7 +106,7 @@ func (n *node) look() {
 		}
 	}
 	if !slices.EqualFunc(members, n.seen, func(a, b view.Advert) bool {
-		return a.Boot == b.Boot && a.Standing == b.Standing && a.DiskOK == b.DiskOK && slices.Equal(a.Notice, b.Notice)
+		return a.Boot == b.Boot && a.Standing == b.Standing && a.DiskOK == b.DiskOK && slices.Equal(a.Notice, b.Notice) && slices.Equal(a.Account, b.Account)
 	}) {
 		n.seen = members
 		v := view.Of(n.ID, members...)
@@ -119,6 +121,7 @@ func (n *node) Peer(id string) (link.Info, bool) { return link.Info{}, n.reaches
 
 func (n *node) SendUp(_ time.Duration, msg []byte) {
 	if msg[0] == wire.KindReport {
+		n.mesh.reports[n.ID]++
 		if p, _ := readReport(wire.NewReader(msg[1:])); p.from.Node == n.ID && p.role != follower && n.onDuty {
 			n.mesh.t.Errorf("%s reported on a duty that it has not sealed", n.ID)
 		}
@@ -159,6 +162,12 @@ func (n *node) Follow(_ time.Duration, o *epoch.Opening) {
 			m.t.Fatalf("%s, which elects %s, opened %v at %v", n.ID, n.Elected(), o.Epoch, o.Start)
 		}
 		m.opened[o.Epoch], m.starts[o.Start] = o, true
+	}
+	if o.Standby == n.ID {
+		m.served = append(m.served, o)
+	}
+	if !o.Run().Has(fresh.Followed(&n.advert)) {
+		n.advert.Account = fresh.Account{Epoch: o.Epoch}.Encode()
 	}
 	n.followed, n.onDuty = o, n.ID == o.Epoch.Host || n.ID == o.Standby
 	n.holds = n.holds.Union(o.Inherited()).Add(frontier.Range{Origin: o.Start.Origin, First: o.Start.Seq, Last: o.Start.Seq})

@@ -57,6 +57,7 @@ type call struct {
 	dropped  []epoch.Dropped // that the members' islands have gone on without
 
 	roomForRival bool
+	invites      bool // see invite.go
 }
 
 func newCall(next epoch.Epoch) *call {
@@ -105,10 +106,13 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 		}
 		e.startCall(now, why)
 	}
+	if until := e.stepInvitation(now); now < until {
+		return min(until, next)
+	}
 	if e.call == nil || held {
 		return next
 	}
-	if until := max(e.leadersDue(), e.membersDue(now), e.splitDue(now), e.leafDue()); now < until {
+	if until := max(e.leadersDue(epoch.Epoch{}), e.membersDue(now), e.splitDue(now), e.leafDue()); now < until {
 		return min(until, next)
 	}
 	e.open(now)
@@ -122,6 +126,8 @@ func (e *Elector) reasonToCall(now time.Duration) string {
 		return "a member has followed a higher epoch"
 	case len(e.unheeded()) > 0:
 		return "a member has writes that their host dropped"
+	case e.call != nil && e.call.invites && e.clocksDiffer(now):
+		return "another island has another clock"
 	case e.call != nil:
 		return ""
 	case e.role != hosting:
@@ -167,25 +173,33 @@ func (e *Elector) startCall(now time.Duration, why string) {
 	e.learned = append(e.learned, e.unheeded()...)
 	e.noteOverslept()
 	e.Node.Reporting(e.ID, e.callsWithout())
-	own := e.report(now, next, e.following.Epoch)
-	e.take(baton{own.followed, own.baton})
+	invites := e.call == nil && e.mayInvite()
 	e.call = newCall(next)
-	e.call.roomForRival = e.roomForRival()
-	e.call.add(now, own)
+	if e.call.roomForRival, e.call.invites = e.roomForRival(), invites; !invites {
+		e.answerOwnCall(now)
+	}
 	e.calledAt, e.outbid, e.betterSince = now, false, 0
 	e.Log.Info("calling an epoch", "epoch", next, "why", why)
+}
+
+// answerOwnCall seals this node's duty.
+func (e *Elector) answerOwnCall(now time.Duration) {
+	own := e.report(now, e.call.epoch, e.following.Epoch)
+	e.take(baton{own.followed, own.baton})
+	e.call.add(now, own)
 }
 
 // leadersDue is how long to wait for those in view that host an epoch, stand by
 // for one or may have opened one. An epoch that is not sealed yet is waited for
 // without limit, since each of them answers or leaves the view. Once it is, its
 // other node is worth little more than a round trip: it may be dead, and slow to leave.
-func (e *Elector) leadersDue() (until time.Duration) {
+// Those of the epoch spared, if there is one, have not been asked yet.
+func (e *Elector) leadersDue(spared epoch.Epoch) (until time.Duration) {
 	reports := e.call.reports
 	silent := func(host epoch.Epoch) bool {
 		_, reported := reports[host.Host]
 		m := e.view.Member(host.Host)
-		return !reported && m != nil && m.Boot == host.Boot
+		return !reported && m != nil && m.Boot == host.Boot && m != e.view.Self
 	}
 	sealers := map[epoch.Epoch]int{}
 	for _, p := range reports {
@@ -203,7 +217,7 @@ func (e *Elector) leadersDue() (until time.Duration) {
 		}
 	}
 	for _, p := range e.notices {
-		if _, reported := reports[p.by.ID]; reported || p.duty.None() && p.calls.None() {
+		if _, reported := reports[p.by.ID]; reported || (p.duty.None() || p.duty == spared) && p.calls.None() {
 			continue
 		}
 		if sealers[p.duty] == 0 || !p.calls.None() {
@@ -293,6 +307,9 @@ func (e *Elector) open(now time.Duration) {
 	}
 	o.ForgetReused()
 	o.Continues = e.continued(o)
+	if e.continuesRun(o) {
+		o.Earlier = o.Epoch.Number - e.following.Run().First
+	}
 	e.call = nil
 	e.Links.Send(o.Standby, link.Write, o.Append([]byte{wire.KindEnlist}))
 	e.follow(now, o, hosting)

@@ -16,7 +16,10 @@ type notice struct {
 	calls   epoch.Epoch
 	after   epoch.Epoch     // what it followed when it called
 	dropped []epoch.Dropped // what the members must discard before they report
-	// opening is the epoch that this node is hosting.
+	// invites says that the call is only for the nodes of other islands, and the standby once duty is sealed; see invite.go.
+	invites bool
+	// open says that this node is hosting duty. opening is that epoch's, unless it is calling the next.
+	open    bool
 	opening *epoch.Opening
 }
 
@@ -25,7 +28,8 @@ func (n notice) encode() []byte {
 		return nil
 	}
 	b := n.after.Append(n.calls.Append(n.duty.Append(nil)))
-	b = wire.AppendBool(wire.AppendList(b, n.dropped, epoch.Dropped.Append), n.opening != nil)
+	b = wire.AppendBool(wire.AppendBool(wire.AppendList(b, n.dropped, epoch.Dropped.Append), n.invites), n.open)
+	b = wire.AppendBool(b, n.opening != nil)
 	if n.opening != nil {
 		b = n.opening.Append(b)
 	}
@@ -35,7 +39,7 @@ func (n notice) encode() []byte {
 func parseNotice(data []byte) (notice, error) {
 	r := wire.NewReader(data)
 	n := notice{duty: epoch.Read(r), calls: epoch.Read(r), after: epoch.Read(r), dropped: wire.ReadList(r, epoch.ReadDropped)}
-	if r.Bool() {
+	if n.invites, n.open = r.Bool(), r.Bool(); r.Bool() {
 		n.opening = epoch.ReadOpening(r)
 	}
 	return n, r.Done()
@@ -72,6 +76,8 @@ type report struct {
 	// overslept says that the sender may have missed an election; see patience.go.
 	overslept bool
 	dropped   []epoch.Dropped // that the sender knows of
+	// toldAnother says that it has also reported to another caller than followed's host.
+	toldAnother bool
 	// waitedOut is for a caller that has just started; see vouch.go. Other reports are spared its bytes.
 	waitedOut uint64
 }
@@ -82,7 +88,7 @@ func (p report) encode() []byte {
 	b = append(wire.AppendUint(b, p.outbids), byte(p.role))
 	b = p.partial.Append(p.baton.Append(p.clock.Append(p.marks.Append(b))))
 	b = wire.AppendBool(wire.AppendList(b, p.awaited, epoch.Holder.Append), p.overslept)
-	if b = wire.AppendList(b, p.dropped, epoch.Dropped.Append); p.waitedOut != 0 {
+	if b = wire.AppendBool(wire.AppendList(b, p.dropped, epoch.Dropped.Append), p.toldAnother); p.waitedOut != 0 {
 		b = wire.AppendFixed(b, p.waitedOut)
 	}
 	return b
@@ -91,7 +97,7 @@ func (p report) encode() []byte {
 func readReport(r *wire.Reader) (report, error) {
 	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), wire.ReadList(r, epoch.ReadAncestor), epoch.Read(r),
 		r.Uint(), role(r.Byte()), epoch.ReadMarks(r), fresh.ReadOffer(r),
-		frontier.ReadDot(r), epoch.ReadPartial(r), wire.ReadList(r, epoch.ReadHolder), r.Bool(), wire.ReadList(r, epoch.ReadDropped), 0}
+		frontier.ReadDot(r), epoch.ReadPartial(r), wire.ReadList(r, epoch.ReadHolder), r.Bool(), wire.ReadList(r, epoch.ReadDropped), r.Bool(), 0}
 	if r.Len() > 0 {
 		p.waitedOut = r.Fixed()
 	}

@@ -146,7 +146,7 @@ func (e *Elector) succeeds(now time.Duration) bool {
 		return false
 	}
 	return e.role == standingBy || slices.ContainsFunc(e.notices, func(p posted) bool {
-		return p.opening != nil || !p.duty.None() && p.duty.Host != p.by.ID && !e.following.Epoch.After(p.duty)
+		return p.open || !p.duty.None() && p.duty.Host != p.by.ID && !e.following.Epoch.After(p.duty)
 	})
 }
 

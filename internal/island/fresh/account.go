@@ -11,8 +11,12 @@ import (
 	"atoll/internal/mesh/view"
 )
 
-// An Account is a node's word for all that it holds: nothing but what Epoch's host
-// has, and Beyond. It is part of the node's advert, so no node enters a view without it.
+// AwaitAfter is how long a keeper may lack a merge's records before it says so, unless it is the host or has other news. Most merges are over by then.
+const AwaitAfter = time.Second
+
+// An Account is a node's word for all that it holds: nothing but what Epoch's host has, what another island
+// is handing over, and Beyond. It is part of the node's advert, so no node enters a view without it.
+// It stands for as long as Epoch's epoch.Run lasts, so a side that returns costs the others no adverts.
 // Most caches give the zero Account.
 type Account struct {
 	Epoch   epoch.Epoch // none until it has followed one
@@ -55,7 +59,7 @@ func readAccount(m *view.Advert) Account {
 
 // kept is Beyond, but for what a former standby is about to discard, when it follows o.
 func (a Account) kept(o *epoch.Opening) frontier.Frontier {
-	if a.Epoch == o.Epoch {
+	if o.Run().Has(a.Epoch) {
 		return a.Beyond
 	}
 	return a.Beyond.Minus(epoch.DroppedSince(o.Dropped, a.Epoch))
@@ -74,7 +78,11 @@ func Awaited(m *view.Advert) frontier.Frontier { return readAccount(m).Awaits }
 type accounts struct {
 	own    Account
 	others []posted
-	past   []epoch.Epoch // that this node followed until they were sealed
+	past   []epoch.Run // that this node followed until they ended
+
+	brought  frontier.Frontier // from across a real split, and not yet to the host when the epoch opened
+	awaits   frontier.Frontier // what own is to say of that, once it has lasted
+	lackedAt time.Duration     // when that began
 }
 
 type posted struct {
@@ -100,19 +108,19 @@ func (c *accounts) setView(v *view.View) {
 	}
 }
 
-func (c *accounts) follow(o *epoch.Opening, last epoch.Epoch) {
-	if _, sealed := o.MarksOf(last); sealed {
+func (c *accounts) follow(o *epoch.Opening, last epoch.Run) {
+	if o.Ends(last) {
 		c.past = append(c.past[max(0, len(c.past)+1-epoch.MaxAncestors):], last)
 	}
 }
 
 // knows reports whether this node has heard of all the records that an account of epoch e leaves out.
-func (c *accounts) knows(e, followed epoch.Epoch) bool {
-	return e.None() || e == followed || slices.Contains(c.past, e)
+func (c *accounts) knows(e epoch.Epoch, followed epoch.Run) bool {
+	return e.None() || followed.Has(e) || slices.ContainsFunc(c.past, func(r epoch.Run) bool { return r.Has(e) })
 }
 
 // strangers lists the members whose accounts rest on another epoch.
-func (c *accounts) strangers(followed epoch.Epoch) (rivals []Rival) {
+func (c *accounts) strangers(followed epoch.Run) (rivals []Rival) {
 	for _, p := range c.others {
 		if !c.knows(p.Epoch, followed) {
 			rivals = append(rivals, Rival{Node: p.by.ID, Epoch: p.Epoch})
@@ -122,8 +130,8 @@ func (c *accounts) strangers(followed epoch.Epoch) (rivals []Rival) {
 }
 
 // complete reports whether the accounts name all that members have beyond the followed epoch's host.
-func (c *accounts) complete(followed epoch.Epoch) bool {
-	return !slices.ContainsFunc(c.others, func(p posted) bool { return !p.Epoch.None() && p.Epoch != followed })
+func (c *accounts) complete(followed epoch.Run) bool {
+	return !slices.ContainsFunc(c.others, func(p posted) bool { return !p.Epoch.None() && !followed.Has(p.Epoch) })
 }
 
 func (c *accounts) beyond() frontier.Frontier {
@@ -135,8 +143,9 @@ func (c *accounts) beyond() frontier.Frontier {
 }
 
 // Awaiting gives the keepers that lack records of earlier epochs, with those that each lacked when its merge began.
+// It may leave out other members than the host for AwaitAfter.
 func (b *Barrier) Awaiting(yield func(node string, records frontier.Frontier) bool) {
-	more := len(b.accounts.own.Awaits) == 0 || yield(b.self, b.accounts.own.Awaits)
+	more := len(b.accounts.awaits) == 0 || yield(b.self, b.accounts.awaits)
 	for i := range b.accounts.others {
 		p := &b.accounts.others[i]
 		more = more && (len(p.Awaits) == 0 || yield(p.by.ID, p.Awaits))
@@ -147,21 +156,29 @@ func (b *Barrier) Awaiting(yield func(node string, records frontier.Frontier) bo
 func (b *Barrier) Account() Account { return b.accounts.own }
 
 // Hold takes all that this node can hand on, and reports whether that changes its Account.
-// A node that holds nothing gives one only if it must. Within an epoch an Account lists a record for
+// A node that holds nothing gives one only if it must. Within a run an Account lists a record for
 // as long as the node has it, so that adverts are few.
 func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind bool) bool {
 	was, next := b.accounts.own, Account{}
 	if must || len(held) > 0 {
-		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad), behind, b.witness.current(now), b.awaited(held), b.Lost(), b.carrying, b.dueReminders(now)}
+		next = Account{b.opening.Epoch, b.unlisted(now, held), behind, b.witness.current(now), b.awaited(held), b.Lost(), b.carrying, b.dueReminders(now)}
 	}
 	if b.Orphaned(now) {
 		next.Beyond = held
 	}
-	if next.Epoch == was.Epoch {
-		next.Beyond = next.Beyond.Union(was.Beyond.Intersect(held))
-		if slices.Equal(next.Beyond, was.Beyond) && next.Behind == was.Behind && slices.Equal(next.Alibi.Boots, was.Alibi.Boots) && slices.Equal(next.Awaits, was.Awaits) &&
+	if len(b.accounts.awaits) == 0 {
+		b.accounts.lackedAt = now
+	}
+	b.accounts.awaits = next.Awaits
+	if next.Epoch == was.Epoch || !next.Epoch.None() && b.opening.Run().Has(was.Epoch) {
+		listed := next.Beyond.Union(was.Beyond.Intersect(held))
+		brief := len(was.Awaits) == 0 && now-b.accounts.lackedAt < AwaitAfter && !b.Carrying() && b.self != b.opening.Epoch.Host
+		if slices.Equal(listed, was.Beyond) && next.Behind == was.Behind && slices.Equal(next.Alibi.Boots, was.Alibi.Boots) && (brief || slices.Equal(next.Awaits, was.Awaits)) &&
 			slices.Equal(next.Lost, was.Lost) && slices.Equal(next.Carried, was.Carried) && slices.EqualFunc(next.reminders, was.reminders, reminder.equal) {
 			return false
+		}
+		if next.Epoch == was.Epoch {
+			next.Beyond = listed
 		}
 	}
 	b.accounts.own = next
@@ -170,9 +187,30 @@ func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind b
 	return true
 }
 
+// unlisted is the part of held that the host may lack, but for what a side is handing over after a real split.
+// That side speaks for it: by its epoch until an opening names its holders, and then by their accounts, for as long as they are members.
+func (b *Barrier) unlisted(now time.Duration, held frontier.Frontier) frontier.Frontier {
+	records := held.Minus(b.proof.Holds).Minus(b.hostHad)
+	if len(records) == 0 {
+		return nil
+	}
+	if b.absent.rivalry && b.vouched && !b.doubts.ofRivals(now, &b.absent) && b.absent.view.Member(b.opening.Epoch.Host) != nil {
+		records = records.Intersect(b.named)
+	}
+	var theirs, ours frontier.Frontier
+	for id, has := range b.openingHolders {
+		if id == b.self {
+			ours = ours.Union(has)
+		} else {
+			theirs = theirs.Union(has)
+		}
+	}
+	return records.Minus(theirs.Minus(ours).Intersect(b.accounts.brought))
+}
+
 // awaited changes only when a merge begins, grows or ends, so that adverts are few. Young records begin none.
 func (b *Barrier) awaited(held frontier.Frontier) frontier.Frontier {
-	lacks, was := b.Backlog(held), b.accounts.own.Awaits
+	lacks, was := b.Backlog(held), b.accounts.awaits
 	if len(lacks) == 0 || b.absent.view.Self.Standing < view.Owing {
 		return nil
 	}
@@ -210,7 +248,7 @@ func (b *Barrier) hear(now time.Duration) {
 			b.excuses.cleared = b.excuses.cleared.Union(p.Alibi.Records)
 		}
 		// Only the merge's opening tells whether a stranger's host was across the split too.
-		if b.accounts.knows(p.Epoch, b.opening.Epoch) || !b.absent.split(now, p.by.ID) {
+		if b.accounts.knows(p.Epoch, b.opening.Run()) || !b.absent.split(now, p.by.ID) {
 			add(p.by.ID, p.kept(b.opening))
 		}
 	}

@@ -123,7 +123,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 	b.accounts.setView(v)
 	b.reviewReminders(now, last, v)
 	b.entire = b.entire && v.Absent == 0
-	rivals := append(leaders, b.accounts.strangers(b.opening.Epoch)...)
+	rivals := append(leaders, b.accounts.strangers(b.opening.Run())...)
 	if b.losesUnknown(now, v) {
 		b.absent.unknownUntil = now
 	}
@@ -153,7 +153,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 	if b.doubts.lostOnWaking(now, &b.absent) {
 		b.sureAt = min(b.sureAt, b.doubts.sureBeforeWaking(now))
 	}
-	b.doubts.unlisted = len(rivals) > 0 || !b.accounts.complete(b.opening.Epoch)
+	b.doubts.unlisted = len(rivals) > 0 || !b.accounts.complete(b.opening.Run())
 	b.doubts.meeting = b.absent.linksAcross(now)
 	b.hear(now)
 	b.review(now, now)
@@ -217,7 +217,7 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	last := b.opening
 	b.followedAt = now
 	b.last, b.opening, b.proof, b.hostHad = last, o, Proof{Holds: o.Own()}, o.Inherited().Minus(o.HostLacks)
-	b.accounts.follow(o, last.Epoch)
+	b.accounts.follow(o, last.Run())
 	b.witness.ordered = b.witness.ordered.Intersect(b.named).Union(o.Own())
 	if b.lineage = !last.Epoch.None() && last.Partial == nil; !b.lineage || !o.Knows(last.Epoch) {
 		b.knownAt = never // the epoch's records may be of any age
@@ -236,6 +236,7 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	overdue := o.Beside(last, func(e epoch.Epoch) bool { return b.absent.wentOn(now, e) })
 	b.excuses.late = b.excuses.late.Union(overdue.Intersect(b.exempt))
 	b.absent.merged(now, o)
+	b.accounts.brought = b.accounts.brought.Union(b.exempt).Intersect(o.HostLacks)
 
 	missingSince := now
 	if b.absent.view.Member(last.Epoch.Host) == nil {

@@ -128,7 +128,7 @@ func (d *doubts) follow(o, last *epoch.Opening) {
 	}
 	d.unsealed = slices.DeleteFunc(d.unsealed, func(r Rival) bool {
 		_, sealed := o.MarksOf(r.Epoch)
-		return sealed || r.Epoch == o.Epoch || r.Node == ""
+		return sealed || o.Run().Has(r.Epoch) || r.Node == ""
 	})
 }
 

@@ -24,17 +24,18 @@ type Proof struct {
 	Waived  frontier.Frontier // the host's debt to the other side of a split
 	Owed    frontier.Frontier // what it has yet to get from its own island
 	Skipped frontier.Frontier // what its opening lists, and it began without
+	Losers  bool              // a member may have some; see losers.go
 }
 
 func (p Proof) encode() []byte {
 	b := wire.AppendInt(wire.AppendUint(p.Epoch.Message(wire.KindProof), p.Serial), int64(p.AsOf))
 	b = p.MeshTime.Append(wire.AppendBool(p.Holds.Append(b), p.Mirrored))
 	b = p.Owed.Append(p.Waived.Append(wire.AppendBool(wire.AppendBool(wire.AppendInt(b, int64(p.Silence)), p.Sure), p.Split)))
-	return p.Skipped.Append(b)
+	return wire.AppendBool(p.Skipped.Append(b), p.Losers)
 }
 
 func readProof(r *wire.Reader) (Proof, error) {
 	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Bool(), ReadReading(r),
-		time.Duration(r.Int()), r.Bool(), r.Bool(), frontier.Read(r), frontier.Read(r), frontier.Read(r)}
+		time.Duration(r.Int()), r.Bool(), r.Bool(), frontier.Read(r), frontier.Read(r), frontier.Read(r), r.Bool()}
 	return p, r.Done()
 }

@@ -125,10 +125,17 @@ func (b *Barrier) Holders(yield func(node string, records frontier.Frontier) boo
 	for _, p := range b.accounts.others {
 		more = more && yield(p.by.ID, p.Beyond)
 	}
+	if more {
+		b.openingHolders(yield)
+	}
+}
+
+// openingHolders is the part of Holders that the opening tells.
+func (b *Barrier) openingHolders(yield func(node string, records frontier.Frontier) bool) {
 	for _, p := range b.opening.Parents {
 		for _, h := range p.Holders {
-			if m := b.absent.view.Member(h.Node); m != nil && m.Boot == h.Boot {
-				more = more && yield(h.Node, h.Available(m.DiskOK))
+			if m := b.absent.view.Member(h.Node); m != nil && m.Boot == h.Boot && !yield(h.Node, h.Available(m.DiskOK)) {
+				return
 			}
 		}
 	}

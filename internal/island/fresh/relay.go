@@ -42,6 +42,7 @@ type Relay struct {
 	askers []asker
 	latest Proof
 	silence
+	losers
 }
 
 // An asker sent its clock reading. It was read before it arrived here, so the
@@ -52,24 +53,27 @@ type asker struct {
 	at      time.Duration
 	below   unheard       // as it has told
 	vouched time.Duration // see silence
-	early   bool          // it has told only its clock
+	losers  losersWord
+	early   bool // it has told only its clock
 }
 
 // NewRelay returns a Relay with no parent.
 func NewRelay(links Links) *Relay {
-	return &Relay{links: links, silence: silence{own: allHeard, all: allHeard, voices: map[string]*voice{}}}
+	return &Relay{links: links, silence: silence{all: allHeard, voices: map[string]*voice{}}}
 }
 
 // Step asks the parent, which may be "", for proofs.
 func (y *Relay) Step(now time.Duration, parent string) {
 	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return now-a.at > askLife })
 	moved := parent != y.parent
-	if y.parent = parent; (y.listen(now) || moved || now >= y.askAt) && parent != "" {
-		y.askAt = now + askEvery
+	y.parent = parent
+	word := losersWord{y.here.follows, y.LosersBelow(now)}
+	if (y.listen(now) || moved || now >= y.askAt || word != y.told) && parent != "" {
+		y.askAt, y.told = now+askEvery, word
 		if info, _ := y.links.Peer(parent); info.Breaking {
 			y.askAt = now + eagerAsk
 		}
-		y.links.Send(parent, link.Control, y.below(now, y.childrenSilent(now)).append(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), now))
+		y.links.Send(parent, link.Control, y.below(now, y.childrenSilent(now)).append(word.append(wire.AppendInt([]byte{wire.KindAsk}, int64(now))), now))
 	}
 }
 
@@ -101,7 +105,7 @@ func (y *Relay) LinkDown(peer string) {
 
 // OnAsk handles a child's clock reading.
 func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
-	a := asker{peer: peer, ahead: time.Duration(r.Int()) - now, at: now, below: readUnheard(r)}
+	a := asker{peer: peer, ahead: time.Duration(r.Int()) - now, at: now, losers: readLosersWord(r), below: readUnheard(r)}
 	if err := r.Done(); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
 )
 
@@ -33,7 +34,7 @@ type silence struct {
 	// vouched has, for each child that others depend on, the time from which those are silent unless it asks again.
 	vouched  map[string]time.Duration
 	listenAt time.Duration
-	own, all unheard // among its children and among all below it, at the last look
+	all      unheard // below it, at the last look
 	// A child that leaves the view in silence counts a little longer, since the advert that says so may be slower than a proof.
 	lost []lostChildren
 }
@@ -98,6 +99,8 @@ type child struct {
 	id    string
 	leaf  bool
 	nodes int // it and those below it, counted up to two
+
+	silent unheard // at the last look
 }
 
 // A voice is what a peer's asks have told.
@@ -139,15 +142,17 @@ func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
 	if t == y.tree {
 		return
 	}
-	if y.own != allHeard {
-		y.lost = append(y.lost, lostChildren{y.own, now + leastElection})
+	for _, c := range y.children { // one that stays speaks for itself, or each hop to the host would prolong its silence
+		if c.silent != allHeard && t.Parent(c.id) != v.Self.ID {
+			y.lost = append(y.lost, lostChildren{c.silent, now + leastElection})
+		}
 	}
-	children := y.children[:0]
+	var children []child
 	for _, l := range v.Self.Links {
 		if t.Parent(l.Peer) != v.Self.ID {
 			continue
 		}
-		c := child{l.Peer, v.Member(l.Peer).Leaf, 1}
+		c := child{id: l.Peer, leaf: v.Member(l.Peer).Leaf, nodes: 1}
 		if slices.ContainsFunc(v.Member(c.id).Links, func(l view.Link) bool { return t.Parent(l.Peer) == c.id }) {
 			c.nodes++
 		}
@@ -158,9 +163,13 @@ func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
 }
 
 func (y *Relay) setChildren(now time.Duration, children ...child) {
-	was := y.vouched
+	was, last := y.vouched, y.children
 	y.children, y.listenAt, y.vouched = children, 0, map[string]time.Duration{}
-	for _, c := range children {
+	for i, c := range children {
+		children[i].silent = allHeard
+		if j := slices.IndexFunc(last, func(old child) bool { return old.id == c.id }); j >= 0 {
+			children[i].silent = last[j].silent
+		}
 		if c.nodes == 1 {
 			continue
 		}
@@ -188,12 +197,7 @@ func (y *Relay) Silence(now time.Duration) time.Duration {
 // below adds what it has been told to what its own links say.
 func (y *Relay) below(now time.Duration, u unheard) unheard {
 	for _, a := range y.askers {
-		// A child that has become the parent must not be told its own silence, or a tree that keeps moving would never let that end.
-		if a.peer == y.parent || a.below == allHeard {
-			continue
-		}
-		// One that has moved to another parent will never say that its silence has ended.
-		if now-a.at < askEvery+2*listenEvery || slices.ContainsFunc(y.children, func(c child) bool { return c.id == a.peer }) {
+		if a.below != allHeard && y.speaksBelow(now, a) {
 			u = u.join(a.below)
 		}
 	}
@@ -205,32 +209,44 @@ func (y *Relay) below(now time.Duration, u unheard) unheard {
 	return u
 }
 
+// speaksBelow reports whether what an asker has told still counts. A child that has become the parent must not be told its
+// own word, or a tree that keeps moving would never let that end. One that has moved to another parent will never take it back.
+func (y *Relay) speaksBelow(now time.Duration, a asker) bool {
+	return a.peer != y.parent && (now-a.at < askEvery+2*listenEvery || slices.ContainsFunc(y.children, func(c child) bool { return c.id == a.peer }))
+}
+
 // childrenSilent goes by this node's own links. A child is silent from when it can have been in an island with a host.
 func (y *Relay) childrenSilent(now time.Duration) unheard {
 	u := allHeard
-	for _, c := range y.children {
-		info, linked := y.links.Peer(c.id)
-		if !linked { // the view is about to show that
-			continue
+	for i := range y.children {
+		c := &y.children[i]
+		if info, linked := y.links.Peer(c.id); linked { // or else the view is about to show that, and the last look counts until then
+			c.silent = y.silenceOf(now, *c, info)
 		}
-		from := info.ReachedAt + info.RTT + leastElection
-		if v := y.voices[c.id]; v != nil && c.nodes > 1 {
-			from = v.outlast(now, from)
-		}
-		if until, relays := y.vouched[c.id]; relays {
-			from = min(from, until)
-		}
-		switch {
-		case from >= now:
-		case c.nodes > 1:
-			u = u.join(unheard{c.id, from, from, from})
-		case c.leaf:
-			u = u.join(unheard{c.id, from, forever, forever})
-		default:
-			u = u.join(unheard{c.id, from, forever, from})
+		if c.silent != allHeard {
+			u = u.join(c.silent)
 		}
 	}
 	return u
+}
+
+func (y *Relay) silenceOf(now time.Duration, c child, info link.Info) unheard {
+	from := info.ReachedAt + info.RTT + leastElection
+	if v := y.voices[c.id]; v != nil && c.nodes > 1 {
+		from = v.outlast(now, from)
+	}
+	if until, relays := y.vouched[c.id]; relays {
+		from = min(from, until)
+	}
+	switch {
+	case from >= now:
+		return allHeard
+	case c.nodes > 1:
+		return unheard{c.id, from, from, from}
+	case c.leaf:
+		return unheard{c.id, from, forever, forever}
+	}
+	return unheard{c.id, from, forever, from}
 }
 
 // listen reports whether a silence of one or of two has begun or ended.
@@ -240,7 +256,6 @@ func (y *Relay) listen(now time.Duration) bool {
 	}
 	was := y.all
 	y.lost = slices.DeleteFunc(y.lost, func(l lostChildren) bool { return now >= l.until })
-	y.own = y.childrenSilent(now)
-	y.all, y.listenAt = y.below(now, y.own), now+listenEvery
+	y.all, y.listenAt = y.below(now, y.childrenSilent(now)), now+listenEvery
 	return y.all.node != was.node || (y.all.two == forever) != (was.two == forever) || (y.all.core == forever) != (was.core == forever)
 }

@@ -47,6 +47,7 @@ type Standstill struct {
 	nextAt   time.Duration
 
 	keeper string
+	losers bool
 }
 
 type answer struct {
@@ -60,21 +61,22 @@ type tally struct {
 	shown  frontier.Frontier
 	keeper string // the one whose whole copy holds the most
 	kept   uint64 // records
+	losers bool   // see losers.go
 }
 
 func (t *tally) add(u tally) {
-	t.boots, t.shown = t.boots+u.boots, t.shown.Union(u.shown)
+	t.boots, t.shown, t.losers = t.boots+u.boots, t.shown.Union(u.shown), t.losers || u.losers
 	if u.keeper != "" && (t.keeper == "" || u.kept > t.kept) {
 		t.keeper, t.kept = u.keeper, u.kept
 	}
 }
 
 func (t tally) append(b []byte) []byte {
-	return wire.AppendUint(wire.AppendBytes(t.shown.Append(wire.AppendFixed(b, t.boots)), t.keeper), t.kept)
+	return wire.AppendBool(wire.AppendUint(wire.AppendBytes(t.shown.Append(wire.AppendFixed(b, t.boots)), t.keeper), t.kept), t.losers)
 }
 
 func readTally(r *wire.Reader) tally {
-	return tally{r.Fixed(), frontier.Read(r), r.Text(), r.Uint()}
+	return tally{r.Fixed(), frontier.Read(r), r.Text(), r.Uint(), r.Bool()}
 }
 
 // everyone is the boots of a tally from all members.
@@ -90,6 +92,7 @@ type Share struct {
 	Shown, Held frontier.Frontier
 	Available   frontier.Frontier // Held and the tail
 	Whole       bool
+	Losers      bool
 }
 
 // Step begins a round at the root, and answers one once the node's children have.
@@ -124,7 +127,7 @@ func (s *Standstill) Step(now time.Duration, own func() Share) {
 	if v.Absent > 0 {
 		owed = owed.Union(b.Required())
 	}
-	mine := tally{boots: v.Self.Boot, shown: share.Shown.Union(owed.Minus(s.ofPresentHosts()))}
+	mine := tally{boots: v.Self.Boot, shown: share.Shown.Union(owed.Minus(s.ofPresentHosts())), losers: share.Losers}
 	if share.Whole {
 		mine.keeper, mine.kept = b.self, share.Held.Len()
 	}
@@ -166,7 +169,7 @@ func (s *Standstill) begin(now time.Duration, parent string, round uint64, last 
 	v := b.absent.view
 	knowsWhatIsDue := v.Absent == 0 || b.vouched // a failed disk saves no debt
 	if last.boots != 0 && last.boots == s.boots && s.answered[0].round == round-2 && s.answered[1].round == round-1 && knowsWhatIsDue {
-		b.still, b.changes, s.keeper = dated{s.answered[0].at, last.shown}, b.changes+1, ""
+		b.still, b.changes, s.keeper, s.losers = dated{s.answered[0].at, last.shown}, b.changes+1, "", last.losers
 		if last.kept == last.shown.Len() {
 			s.keeper = last.keeper
 		}

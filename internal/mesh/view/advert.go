@@ -81,7 +81,6 @@ type Advert struct {
 
 	ClockError int64         // seconds that its wall clock is ahead of the mesh clock; 0 if about right
 	HistoryAge time.Duration // for which it wants losers kept; 0 for ever
-	NewLosers  bool          // it lists losers that other members may not, or its merge may yet make some
 	Unjoined   bool          // a merge has left some of its streams' readers waiting
 
 	// Slots are this process's numbers for nodes, so graph walks need no map.
@@ -164,8 +163,8 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendBytes(wire.AppendBytes(a.age.append(b), a.Notice), a.Account)
 	b = wire.AppendList(a.Room.append(b), a.Addresses, appendAddress)
 	b = wire.AppendList(b, a.DeadPaths, func(site string, b []byte) []byte { return wire.AppendBytes(b, site) })
-	if b = wire.AppendList(b, a.Links, appendLink); a.NewLosers || a.Unjoined || a.verdict.id != "" { // these are rare, so other adverts are spared the bytes
-		b = a.verdict.append(wire.AppendBool(wire.AppendBool(b, a.NewLosers), a.Unjoined))
+	if b = wire.AppendList(b, a.Links, appendLink); a.Unjoined || a.verdict.id != "" { // these are rare, so other adverts are spared the bytes
+		b = a.verdict.append(wire.AppendBool(b, a.Unjoined))
 	}
 	return b
 }
@@ -200,10 +199,7 @@ func decodeAdvert(data []byte, held *Advert) (*Advert, error) {
 		a.Links = wire.ReadList(r, readLink)
 		a.linkData = rest[:len(rest)-r.Len()]
 	}
-	if r.Len() > 0 {
-		a.NewLosers, a.Unjoined = r.Bool(), r.Bool()
-	}
-	if r.Len() > 0 {
+	if a.Unjoined = r.Len() > 0 && r.Bool(); r.Len() > 0 {
 		a.verdict = readVerdict(r)
 	}
 	r.Rest() // the fields of later releases, which travel on in data

@@ -6,7 +6,7 @@ import (
 )
 
 func TestAnAdvertTravelsOnWithTheFieldsOfALaterRelease(t *testing.T) {
-	data := append((&Advert{ID: "a", NewLosers: true}).encode(), "a later field"...)
+	data := append((&Advert{ID: "a", verdict: verdict{id: "b"}}).encode(), "a later field"...)
 	a, err := decodeAdvert(data, nil)
 	if err != nil {
 		t.Fatal(err)

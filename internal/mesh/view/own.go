@@ -42,15 +42,6 @@ func (m *Mesh) AnnounceHistoryAge(age time.Duration) {
 	}
 }
 
-// AnnounceNewLosers is Announce for the advert's NewLosers.
-func (m *Mesh) AnnounceNewLosers(has bool) {
-	if has != m.own.next.NewLosers {
-		m.own.next.NewLosers = has
-		m.own.changed()
-		m.own.hurry()
-	}
-}
-
 // AnnounceUnjoined is Announce for the advert's Unjoined.
 func (m *Mesh) AnnounceUnjoined(has bool) {
 	if has != m.own.next.Unjoined {

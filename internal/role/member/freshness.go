@@ -72,7 +72,7 @@ func (n *Node) prover(o *epoch.Opening) func(now, asOf time.Duration, standbyHol
 		serial++
 		holds := n.replica.Held()
 		p := fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds, Silence: max(0, n.relay.Silence(now)-(now-asOf)),
-			Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Read(now), Skipped: n.duty.Skipped()}
+			Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Read(now), Skipped: n.duty.Skipped(), Losers: n.relay.LosersBelow(now)}
 		n.tookProof(now, n.barrier.Vouch(now, p))
 	}
 }

@@ -6,11 +6,11 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/status"
-	"atoll/internal/mesh/view"
+	"atoll/internal/island/fresh"
 )
 
 // settleTime is about how long keepers take to say what they await.
-const settleTime = time.Second
+const settleTime = fresh.AwaitAfter + time.Second
 
 // mergeLog follows the island's latest merge, for operators. Its start and end come from adverts, so they are known even if nobody looks.
 type mergeLog struct {
@@ -60,7 +60,7 @@ func (n *Node) noteMerge(now time.Duration) {
 
 // merging is Status.Merging.
 func (n *Node) merging() bool {
-	return n.barrier.Merging() || n.readsUnjoined() || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
+	return n.barrier.Merging() || n.readsUnjoined() || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || n.awaitsLosers()
 }
 
 func (n *Node) describeLastMerge(now time.Duration, at func(time.Duration) time.Time) *status.LastMerge {

@@ -29,6 +29,7 @@ type rescue struct {
 	sendAt, surveyAt time.Duration
 	extra            int           // bytes a second, on top of rescueBytes
 	hadAt            time.Duration // when it last had orphans, or 0
+	losers           bool          // see announceLosers
 }
 
 // reviewOrphans is called about once a second.
@@ -39,7 +40,7 @@ func (n *Node) reviewOrphans(now time.Duration) {
 	store.Review(n.replica.Seen(), n.barrier.CaughtUp(held) && n.barrier.HostHolds().Covers(held))
 	count := store.OrphanCount()
 	if count == 0 {
-		*r = rescue{open: r.open, sendAt: r.sendAt, hadAt: r.hadAt}
+		*r = rescue{open: r.open, sendAt: r.sendAt, hadAt: r.hadAt, losers: r.losers}
 		return
 	}
 	if r.wait--; r.count == 0 || count < r.count {
@@ -70,12 +71,17 @@ func (n *Node) announceLosers(now time.Duration) {
 	if store.OrphanCount() > 0 {
 		r.hadAt = now
 	}
-	n.mesh.AnnounceNewLosers(r.hadAt != 0 && now-r.hadAt < fresh.MaxAge || store.HasForked() && n.barrier.Merging() && n.whole() && n.replica.Healthy())
+	r.losers = r.hadAt != 0 && now-r.hadAt < fresh.MaxAge || store.HasForked() && n.barrier.Merging() && n.whole() && n.replica.Healthy()
+	n.relay.SetLosers(n.elector.Following().Epoch.Tag(), r.losers)
+}
+
+// awaitsLosers reports whether some member has announced them.
+func (n *Node) awaitsLosers() bool {
+	return n.relay.Losers(n.steppedAt, n.elector.Open()) || n.standstill.Losers(n.steppedAt)
 }
 
 // rescueOrphans has a host act at once. A node that is stopping cannot keep to the pace either, and may never be back.
 func (n *Node) rescueOrphans(now time.Duration) {
-	n.announceLosers(now)
 	r, store := &n.ageing.rescue, n.replica.Store()
 	if _, hosting := n.duty.(*order.Host); store.OrphanCount() == 0 || !r.own && !hosting && !n.retiring || r.open > 0 || now < r.sendAt {
 		return

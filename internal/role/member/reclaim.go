@@ -3,7 +3,6 @@ package member
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"atoll/internal/data/frontier"
@@ -12,7 +11,6 @@ import (
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
 	"atoll/internal/island/reclaim"
-	"atoll/internal/mesh/view"
 	"atoll/internal/storage/store"
 )
 
@@ -25,7 +23,7 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 		return math.MaxInt64
 	}
 	// No round may end before a merge does, and its losers are archived.
-	if now-n.expiry.mergedAt < fresh.MaxAge || slices.ContainsFunc(n.view.Core, func(m *view.Advert) bool { return m.NewLosers }) {
+	if now-n.expiry.mergedAt < fresh.MaxAge || n.awaitsLosers() {
 		return math.MaxInt64
 	}
 	if r := (reclaiming{n, host}); n.reclaimer == nil || n.reclaimer.Node != r {

@@ -9,7 +9,7 @@ import (
 
 func (n *Node) stepStandstill(now time.Duration) {
 	n.standstill.Step(now, func() fresh.Share {
-		return fresh.Share{Shown: n.replica.Seen(), Held: n.replica.Held(), Available: n.available(), Whole: n.whole()}
+		return fresh.Share{Shown: n.replica.Seen(), Held: n.replica.Held(), Available: n.available(), Whole: n.whole(), Losers: n.ageing.rescue.losers}
 	})
 	n.lease.Tally(n.barrier, n.replica.Held(), n.whole())
 }

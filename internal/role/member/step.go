@@ -48,6 +48,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.replica.Store().Await(n.barrier.Named(), n.barrier.Unmerged(n.replica.Held()), n.barrier.Following().Start.Origin)
 	n.stepFeed(now)
 	n.stepScout(now)
+	n.announceLosers(now)
 	n.relay.Step(now, n.route.parent)
 	n.relay.Expect(now, n.feed.Awaited())
 

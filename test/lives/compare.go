@@ -176,7 +176,8 @@ func (c *comparison) lastsWhole(at int) bool {
 // noteLate follows a merge. No read has a clock, so a value lasts until a host has logged its end, and can lose until then.
 // No host logs the end of a string that has lost. So if an island showed a part of it, all that its life has is then a conflict, however late it comes.
 func (c *comparison) noteLate(at, from int, showed set) {
-	defer func(now int) { c.now = now }(c.now)
+	now := c.now
+	defer func() { c.now = now }()
 	c.loggedAt[at] = min(c.loggedAt[at], c.loggedAt[from])
 	for c.now > c.loggedAt[at] {
 		c.now = max(c.now-short, c.loggedAt[at])
@@ -185,10 +186,19 @@ func (c *comparison) noteLate(at, from int, showed set) {
 	c.now = 0
 	for _, i := range each(c.facts(c.oracle(c.knows[at]).lost, func(f *fact) bool { return f.row == 0 })) {
 		lives, _, _ := c.fate(c.knows[at], c.log[i].life)
-		if c.facts(c.everLost|c.late|showed, func(f *fact) bool { return f.lives&lives != 0 }) != 0 {
+		if c.facts(c.everLost|c.late|showed, func(f *fact) bool { return f.lives&lives != 0 }) != 0 || c.endedByAWipedTimer(at, lives, now) {
 			c.late |= 1 << i
 		}
 	}
+}
+
+// endedByAWipedTimer reports whether a SET or DEL has taken away a deadline that some lives had reached. They then go by an earlier one, whose end no host has logged.
+func (c *comparison) endedByAWipedTimer(at int, lives set, now int) bool {
+	var wiped set
+	for _, i := range each(c.facts(c.knows[at].head, func(f *fact) bool { return f.clears })) {
+		wiped |= c.log[i].knew.head
+	}
+	return c.facts(wiped, func(f *fact) bool { return f.do == expire && f.lives&lives != 0 && f.deadline <= now }) != 0
 }
 
 func (c *comparison) command(s step) {

@@ -307,7 +307,9 @@ func (h *Head) Removed(s State, op *Op, unheld frontier.Frontier, w Write) (next
 	} else if op.Deletes() && op.Floor != 0 { // it cannot name the record of an uncertain add
 		n.tops[TypeString] = n.tops[TypeString].max(rank{stamp: min(op.Floor, n.w.Stamp)})
 	}
-	n.by(op)
+	all := *op
+	all.Gone = func([]frontier.Dot, frontier.Dot) bool { return true } // like a string's DEL, it takes the strings that have ended
+	n.by(&all)
 	return n.state()
 }
 

@@ -38,6 +38,15 @@ func TestTheSequencerAndTheStoreAgreeWithTheModel(t *testing.T) {
 	}
 }
 
+// journal/bugs/what-a-million-histories-found.md says what was wrong with each.
+func TestHistoriesThatOnceDiffered(t *testing.T) {
+	for _, seed := range []int{10096895, 10100531, 10114723, 10040327, 10042883, 10114649, 10079064} {
+		if fault := lives.Explore(seed, newIslands); fault != "" {
+			t.Error(fault)
+		}
+	}
+}
+
 // islands are the product as the model's explorer drives it. Each is a host with its store.
 type islands struct {
 	sites   []*site

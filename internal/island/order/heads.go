@@ -138,6 +138,7 @@ func (s *sequencer) removed(st *step, state record.State, head *record.Head, w r
 	}
 	unheld := s.unheld(st.op.Key, head)
 	s.archiveBuried(st.op.Key, head, unheld)
+	s.archiveLosers(st.op.Key, head)
 	if shown := st.op.Shown; shown != nil { // the app's node has been in an island that had those
 		unheld = unheld.Minus(shown.Records)
 		if _, away := s.lacked(st.op.Key, head); shown.MayHaveMore && len(away.Intersect(unheld)) > 0 {
@@ -160,6 +161,19 @@ func (s *sequencer) archiveBuried(key []byte, head *record.Head, lacked frontier
 	for _, row := range s.store.Buried(key, MaxMovedMembers) {
 		if rivals := head.Shown(head.Type, s.Latest(row)); rivals.Touches(lacked) {
 			s.add(row, record.State{}, rivals.Without(s.store.Horizon()).Losing())
+		}
+	}
+}
+
+// archiveLosers comes before any removal. An island that gets the removal with a later write of the winner cannot tell that they had lost.
+// It would list them only once this one's chores have, which still holds for those that find no room here.
+func (s *sequencer) archiveLosers(key []byte, head *record.Head) {
+	const mostRows = 1000
+	size := s.builder.Size()
+	for _, row := range s.store.Contested(key, mostRows) {
+		losers := head.Shown(head.Type, s.Latest(row)).Without(s.store.Horizon()).Losing()
+		if len(losers) > 0 && s.builder.Size()-size < maxMovedBytes/4 {
+			s.add(row, record.State{}, losers)
 		}
 	}
 }

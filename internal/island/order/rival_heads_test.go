@@ -59,7 +59,7 @@ func TestAMemberThatHasLostStaysListed(t *testing.T) {
 		"a put hash f; c meets a; c put hash f; b put string; a meets b; a meets c":                          1 + 2,
 		"c put hash g; a add hash g; c meets a; c add hash g; a meets c; a DEL; b add hash g; a meets b":     2,
 		"a put hash f; c meets a; c DEL; b put string; a meets b; a meets c":                                 1,
-		"c put hash f; a put hash f; b meets c; b meets a; c put hash f; b DEL; a meets c; a meets b":        2 + 4,
+		"c put hash f; a put hash f; b meets c; b meets a; c put hash f; b DEL; a meets c; a meets b":        1 + 2 + 4,
 		"a put hash g; c put hash g; a meets c; c DEL; " + expiresAtA + "a meets c":                          1,
 		"b put set; a put set; b DEL?; a EXPIRE 15; a meets b; c put stream; a waits 20; a reads; a meets c": 2,
 	} {

@@ -380,6 +380,19 @@ func (s *Store) Buried(key []byte, most int) (rows [][]byte) {
 	return rows
 }
 
+// Contested lists up to so many rows of a key that may have a conflict.
+func (s *Store) Contested(key []byte, most int) (rows [][]byte) {
+	defer s.mu.read().RUnlock()
+	if m := s.collections.byKey[string(key)]; m.suspected() {
+		for row := range m.suspects.From("") {
+			if rows = append(rows, []byte(row)); len(rows) == most {
+				break
+			}
+		}
+	}
+	return rows
+}
+
 // MemberCount is how many of the members that a key has here are shown by a later head.
 // It is 0 unless that is all of them.
 func (s *Store) MemberCount(key []byte, head *record.Head) int {

@@ -174,30 +174,25 @@ func (s *oldSibling) earlierLives(of frontier.Dot) earlierLives {
 	return earlierLives(e.append(nil))
 }
 
-// The lives that stand for the rows which had expired before a head's base began.
-const (
-	expiredBefore = 1 + iota
-	lapsedBefore
-)
-
-func birthBefore(of frontier.Dot, which uint64) frontier.Dot {
-	return frontier.Dot{Origin: originNamed(digestOfDot(of).With(1)), Seq: which}
+// birthBefore names the life that stands for the rows which had expired before a head's base began.
+func birthBefore(of frontier.Dot) frontier.Dot {
+	return frontier.Dot{Origin: originNamed(digestOfDot(of).With(1)), Seq: 1}
 }
 
-// convertedHead has a life that adopts the rows which the head showed, and up to two for those that had expired.
+// convertedHead has a life that adopts the rows which the head showed, and one for those that had expired.
 // Each that shows nothing has its notice, so that no host need write the head again: that copy would outlast the old release's later writes.
 func (s *oldSibling) convertedHead() Sibling {
 	e, kind := readExtent(s.base.value), s.base.kind
 	top := rank{max(s.base.stamp, s.pin.rank) + min(s.era, 1), s.base.dot}
-	h := Head{facts: facts{top: top, topBy: signer{stamp: s.base.stamp, node: s.Writer}, before: oldFacts{e.deleted, e.renewed, e.shortened, e.deletedAt}}, Sure: !e.vacated}
+	h := Head{facts: facts{top: top, topBy: signer{stamp: s.base.stamp, node: s.Writer}, before: oldFacts{deleted: e.deleted, renewed: e.renewed, shortened: e.shortened, at: e.deletedAt, endedAt: e.endedAt, lapsed: e.lapsed}}, Sure: !e.vacated}
+	if kind != TypeHash && e.upgraded {
+		h.before.wroteAt = s.Stamp
+	}
 	if h.tops[kind] = s.base.rank(); kind == TypeHash && e.deletedAt != 0 {
 		h.tops[TypeString] = rank{stamp: e.deletedAt}
 	}
 	if ended := e.expired.Minus(e.deleted).Minus(e.apart.Intersect(e.live)); len(ended) > 0 {
-		h.lives = append(h.lives, s.placeholder(expiredBefore, ended, ended.Minus(e.live).Minus(e.lapsed)))
-	}
-	if lapsed := e.lapsed.Minus(e.live).Minus(e.deleted); len(lapsed) > 0 {
-		h.lives = append(h.lives, s.placeholder(lapsedBefore, lapsed, lapsed))
+		h.lives = append(h.lives, s.placeholder(ended, ended.Minus(e.live)))
 	}
 	if len(e.live) > 0 {
 		l := s.convertedLife(&e)
@@ -219,10 +214,10 @@ func (s *oldSibling) convertedHead() Sibling {
 }
 
 // placeholder is a life that ended long ago.
-func (s *oldSibling) placeholder(which uint64, records, adopts frontier.Frontier) headLife {
-	birth := birthBefore(s.base.dot, which)
+func (s *oldSibling) placeholder(records, adopts frontier.Frontier) headLife {
+	birth := birthBefore(s.base.dot)
 	return headLife{kind: s.base.kind, births: []rank{{dot: birth}}, records: records, adopts: adopts,
-		timers: timers{firstTimer(birth, 1, 0)}, passed: 1, leapt: which == lapsedBefore, notice: s.Dot}
+		timers: timers{firstTimer(birth, 1, 0)}, passed: 1, notice: s.Dot}
 }
 
 func (s *oldSibling) convertedLife(e *extent) headLife {
@@ -241,9 +236,6 @@ func (s *oldSibling) convertedLife(e *extent) headLife {
 	}
 	if s.deed == oldEnd {
 		l.passed = deadline
-	}
-	if s.deed == oldEnd && len(e.lapsed.Intersect(e.live)) > 0 { // so its members are conflicts
-		l.wrote = deadline
 	}
 	if !l.shows && !e.vacated {
 		l.notice = s.Dot

@@ -16,14 +16,19 @@ type oldFacts struct {
 	renewed   frontier.Frontier // had expired in one island, while another gave their collection a new deadline
 	shortened frontier.Frontier // by origin, the stamps of the timers that an earlier deadline has replaced. They renew nothing
 	at        int64             // a delete that followed an uncertain write beats a set's members, or a whole stream, from before this
+	wroteAt   int64             // the last write of a set or a stream, from feature level 2. An earlier DEL of a string is such a delete
+	endedAt   int64             // the last deadline at which the key had ended. Another head that was due by then had lost
+	lapsed    frontier.Frontier // are conflicts unless they show: they may have expired before their time, or no life adopts them
+	dropped   frontier.Frontier // those of deleted whose life had only been emptied. Their tombs still count
 }
 
 func (o oldFacts) join(other oldFacts) oldFacts {
-	return oldFacts{o.deleted.Union(other.deleted), o.renewed.Union(other.renewed), o.shortened.Union(other.shortened), max(o.at, other.at)}
+	return oldFacts{o.deleted.Union(other.deleted), o.renewed.Union(other.renewed), o.shortened.Union(other.shortened),
+		max(o.at, other.at), max(o.wroteAt, other.wroteAt), max(o.endedAt, other.endedAt), o.lapsed.Union(other.lapsed), o.dropped.Union(other.dropped)}
 }
 
 func (o oldFacts) isZero() bool {
-	return len(o.deleted)+len(o.renewed)+len(o.shortened) == 0 && o.at == 0
+	return len(o.deleted)+len(o.renewed)+len(o.shortened)+len(o.lapsed) == 0 && o.at == 0 && o.wroteAt == 0 && o.endedAt == 0
 }
 
 // beatsAll reports whether all the writes of a set or a stream came before such a delete.
@@ -33,19 +38,59 @@ func (o oldFacts) beatsAll(l *headLife) bool {
 
 // mayBeat is true if some did.
 func (o oldFacts) mayBeat(l *headLife) bool {
-	return len(l.adopts) > 0 && l.kind != TypeHash && slices.ContainsFunc(l.births, func(b rank) bool { return b.stamp < o.at })
+	return len(l.adopts) > 0 && l.kind != TypeHash && !l.isPlaceholder() && slices.ContainsFunc(l.births, func(b rank) bool { return b.stamp < o.at })
 }
 
 func (d Digest) withOldFacts(o oldFacts) Digest {
 	if o.isZero() {
 		return d
 	}
-	return d.With(o.deleted.Len()).With(o.renewed.Len()).With(o.shortened.Len()).With(uint64(o.at))
+	return d.With(o.deleted.Len()).With(o.renewed.Len()).With(o.shortened.Len()).With(o.lapsed.Len()).With(uint64(o.at))
 }
 
 // wasDeleted reports whether such a delete beats the edits of a hash. One that has gone on from the delete's own base, or outranks it by a pin, is the highest.
 func (h *Head) wasDeleted(l *headLife, birth frontier.Dot) bool {
 	return h.before.deleted.Has(birth) && birth != h.top.dot && l.pinned < h.top.stamp
+}
+
+// outlastsDelete reports whether the string that ranks highest is a DEL, after which another island wrote a converted set or stream.
+// Such a collection ranks by its birth, yet that DEL beat only its earlier adds.
+func (s State) outlastsDelete(top *cell) bool {
+	if !top.isBase() || top.base.exists || top.Sibling.life != nil {
+		return false
+	}
+	return slices.ContainsFunc(s.siblings, func(a Sibling) bool {
+		if a.role() != isHead || a.Stamp <= top.Stamp {
+			return false
+		}
+		_, f := readHead(&a)
+		return f.before.wroteAt > top.Stamp
+	})
+}
+
+// fateOfTomb is rival, unless the tomb is an old one. That went with its collection.
+func (h *Head) fateOfTomb(a *Sibling) fate {
+	if h.before.deleted.Has(a.Dot) && !h.before.dropped.Has(a.Dot) {
+		return removed
+	}
+	if l, _ := h.placeOfOld(a); l != nil && (!h.keepsTombs(l) || l.kind.isSet() && a.Stamp < h.before.at) {
+		return dormant
+	}
+	return rival
+}
+
+func (h *Head) keepsTombs(l *headLife) bool {
+	return !l.isPlaceholder() && !l.hadEnded() && l.kind == h.Type && h.mayStand(l)
+}
+
+// tombTerms stands for all that fateOfTomb depends on. It is 0 for a head with nothing old.
+func (h *Head) tombTerms() (d Digest) {
+	for i := range h.lives {
+		if l := &h.lives[i]; len(l.adopts) > 0 && !h.keepsTombs(l) {
+			d += Digest(l.adopts.Len())
+		}
+	}
+	return d.withOldFacts(h.before)
 }
 
 // isOld is for a cell that its head has seen.
@@ -107,10 +152,16 @@ func (h *Head) fateOfOldWrite(a *Sibling) fate {
 	}
 	// The members of every type ranked against another type by their collection's birth.
 	placed := Sibling{Write: Write{Dot: a.oldDot(), Stamp: -1}, in: membership{birth: birth.dot, pinned: l.pinned}}
-	if birth.max(rank{stamp: l.pinned}).compare(h.rivalTop(l.kind)) > 0 && !h.before.beatsAll(l) && (a.Stamp >= h.before.at || !l.kind.isSet()) {
+	if l.kind.isSet() && a.Stamp < h.before.at && !l.isPlaceholder() { // even if it has expired since
+		return beaten
+	}
+	if birth.max(rank{stamp: l.pinned}).compare(h.rivalTop(l.kind)) > 0 && !h.before.beatsAll(l) {
 		placed.Stamp = math.MaxInt64
 	}
-	return h.fateIn(l, birth, &placed)
+	if f := h.fateIn(l, birth, &placed); f != dormant || !h.before.lapsed.Has(a.oldDot()) {
+		return f
+	}
+	return overrun
 }
 
 // Unshelved gives the ops that make conflicts of the writes on a shelf, if their collection has come back or has lost.
@@ -131,6 +182,13 @@ func (h *Head) Unshelved(shelf State, stateOf func(row []byte) State) (ops []Op)
 
 // joinAdopted follows a join. Lives that have adopted the same members are one.
 func (f *facts) joinAdopted() {
+	for i := 0; i < len(f.lives) && f.before.endedAt != 0; i++ {
+		l := &f.lives[i]
+		if deadline := l.longest(nil).deadline; len(l.adopts) > 0 && l.shows && Due(deadline, f.before.endedAt) {
+			l.passed, l.shows = deadline, false
+			f.before.lapsed = f.before.lapsed.Union(l.adopts.Minus(f.expiredOld()))
+		}
+	}
 	for _, l := range slices.Clone(f.lives) {
 		if len(l.adopts) == 0 || l.isPlaceholder() {
 			continue
@@ -154,7 +212,7 @@ func (f *facts) joinAdopted() {
 }
 
 func (l *headLife) precedes(birth frontier.Dot) bool {
-	return birthBefore(birth, expiredBefore) == l.births[0].dot
+	return birthBefore(birth) == l.births[0].dot
 }
 
 // hidden is the records of a placeholder, and those of the life after it if that has expired too.
@@ -194,6 +252,33 @@ func (h *Head) fuseAdopted() {
 	}
 }
 
+// isConverted reports whether a head is as the old release wrote it.
+func (h *Head) isConverted(a *Sibling) bool {
+	return a.role() == isHead && (h.before.deleted.Has(a.Dot) || slices.ContainsFunc(h.lives, func(l headLife) bool { return l.adopts.Has(a.Dot) }))
+}
+
+// noteStrays finds the records that converted heads had seen and do not name. Their head had lost, and then been replaced.
+func (h *Head) noteStrays() {
+	strays := h.past.Minus(h.before.deleted)
+	for i := range h.lives {
+		strays = strays.Minus(h.lives[i].records)
+	}
+	h.before.lapsed = h.before.lapsed.Union(strays)
+}
+
+// listEnded is for a converted head beside rival siblings. If it has lost, its members are conflicts even if they have expired,
+// since the old release listed many of those. So are the ones that had expired before it began, if it was running.
+func (h *Head) listEnded(a *Sibling) {
+	l := h.lifeOf(a.base.dot)
+	if l == nil || l.kind == h.Type && h.mayStand(l) {
+		return
+	}
+	if earlier := h.lifeOf(birthBefore(a.base.dot)); earlier != nil && l.runs() {
+		earlier.leapt = true
+	}
+	l.leapt = l.leapt || !l.runs()
+}
+
 // lostAmongOld gives the losers among the old cells of a row that were deleted, or have expired together.
 func (h *Head) lostAmongOld(t Type, row State) (lost []Sibling) {
 	if deleted := h.before.deleted; len(deleted) > 0 {
@@ -225,8 +310,18 @@ func (l *headLife) hadEnded() bool { return !l.runs() && l.adopts.Has(l.notice) 
 // expiredBefore is the records of the collections that had ended, or been emptied, when l began.
 func (f *facts) expiredBefore(l *headLife) (records frontier.Frontier) {
 	for _, b := range l.births {
-		if earlier := f.lifeOf(birthBefore(b.dot, expiredBefore)); earlier != nil {
+		if earlier := f.lifeOf(birthBefore(b.dot)); earlier != nil {
 			records = records.Union(earlier.records)
+		}
+	}
+	return records
+}
+
+// expiredOld is the records of all the placeholders.
+func (f *facts) expiredOld() (records frontier.Frontier) {
+	for i := range f.lives {
+		if f.lives[i].isPlaceholder() {
+			records = records.Union(f.lives[i].records)
 		}
 	}
 	return records
@@ -237,16 +332,17 @@ func (f *facts) adoptedSinceBirth(l *headLife) frontier.Frontier {
 }
 
 // dropAdopted comes before the lives with some births are dropped, so that their cells are no conflicts.
-func (f *facts) dropAdopted(births frontier.Frontier) {
+func (h *Head) dropAdopted(births frontier.Frontier) {
 	var gone, kept frontier.Frontier
-	for i := range f.lives {
-		if l := &f.lives[i]; births.Has(l.births[0].dot) {
-			gone = gone.Union(l.adopts)
-		} else {
+	for i := range h.lives {
+		l := &h.lives[i]
+		if !births.Has(l.births[0].dot) {
 			kept = kept.Union(l.adopts)
+		} else if gone = gone.Union(l.adopts); h.keepsTombs(l) {
+			h.before.dropped = h.before.dropped.Union(l.adopts.Minus(h.before.deleted))
 		}
 	}
-	f.before.deleted = f.before.deleted.Union(gone.Minus(kept))
+	h.before.deleted = h.before.deleted.Union(gone.Minus(kept))
 }
 
 // adoptsAnew reports whether l has cells that an earlier head had seen, and had not given to the same life.

@@ -74,6 +74,11 @@ func (s State) Head() Head {
 		h.Sure, h.hollow = h.Sure && w.sure, h.hollow || !w.exists || !w.event.adds()
 	}
 	h.before.deleted = h.before.deleted.Union(cleared)
+	if hasString && h.before.wroteAt != 0 {
+		if at := s.view().deletedAt; at > h.before.at {
+			h.before.at, h.Sure, h.hollow = at, false, true
+		}
+	}
 	if hasString && s.stringRank().compare(h.tops[TypeString]) > 0 {
 		h.tops[TypeString] = s.stringRank()
 		if slices.ContainsFunc(h.lives, func(l headLife) bool { return l.shows }) {
@@ -83,6 +88,13 @@ func (s State) Head() Head {
 	h.Sure = h.Sure && writers <= 1
 	if h.settle(); writers > 1 {
 		h.fuseAdopted()
+	}
+	for i := range s.siblings {
+		if a := &s.siblings[i]; h.isConverted(a) {
+			if h.noteStrays(); len(s.siblings) > 1 {
+				h.listEnded(a)
+			}
+		}
 	}
 	return h
 }

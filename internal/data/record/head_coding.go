@@ -137,6 +137,7 @@ func encodeHead(w *word, f *facts, by Write) []byte {
 	}
 	if !f.before.isZero() {
 		b = wire.AppendInt(f.before.shortened.Append(c.appendRecords(c.appendRecords(b, f.before.deleted), f.before.renewed)), f.before.at)
+		b = c.appendRecords(c.appendRecords(wire.AppendInt(wire.AppendInt(b, f.before.wroteAt), f.before.endedAt), f.before.lapsed), f.before.dropped)
 	}
 	var table [128]byte
 	return slices.Insert(b, start, c.Origins.Append(table[:0])...)
@@ -178,7 +179,7 @@ func readHead(a *Sibling) (w word, f facts) {
 	c.readTops(r, &f)
 	f.lives, f.removals = readEach(r, c.readLife), readEach(r, c.readRemoval)
 	if r.Len() > 0 {
-		f.before = oldFacts{c.readRecords(r), c.readRecords(r), frontier.Read(r), r.Int()}
+		f.before = oldFacts{c.readRecords(r), c.readRecords(r), frontier.Read(r), r.Int(), r.Int(), r.Int(), c.readRecords(r), c.readRecords(r)}
 	}
 	if r.Done() != nil {
 		return word{}, facts{}

@@ -289,8 +289,10 @@ func (c *Coder) readOldSpent(r *wire.Reader, s *oldSibling) {
 type extent struct {
 	event                  Event
 	vacated                bool              // it may have members though it is empty
+	upgraded               bool              // it was written at feature level 2
 	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
 	lapsed                 frontier.Frontier // had expired, perhaps before their time
+	endedAt                int64             // see oldFacts
 	deletedAt              int64             // a hash that was born before this had lost, and so had a set's earlier members
 	apart                  frontier.Frontier // had expired before they met the rest
 	renewed, shortened     frontier.Frontier // see oldFacts
@@ -298,12 +300,13 @@ type extent struct {
 }
 
 func readExtent(value []byte) extent {
-	const eventBits, isVacated, hasAdds = 0x1f, 0x20, 0x80
+	const eventBits, isVacated, isUpgraded, hasAdds = 0x1f, 0x20, 0x40, 0x80
 	r := wire.NewReader(value)
 	r.Take(len(headMark))
 	marks := r.Byte()
-	e := extent{event: Event(marks&eventBits) % Events, vacated: marks&isVacated != 0, live: frontier.Read(r), deleted: frontier.Read(r), expired: frontier.Read(r)}
-	if _, e.deletedAt = r.Int(), r.Int(); marks&hasAdds != 0 {
+	e := extent{event: Event(marks&eventBits) % Events, vacated: marks&isVacated != 0, upgraded: marks&isUpgraded != 0,
+		live: frontier.Read(r), deleted: frontier.Read(r), expired: frontier.Read(r)}
+	if e.endedAt, e.deletedAt = r.Int(), r.Int(); marks&hasAdds != 0 {
 		e.adds = frontier.Read(r)
 	}
 	if r.Len() > 0 && len(frontier.Read(r)) > 0 {

@@ -25,6 +25,9 @@ func (h *Head) Since(earlier *Head, births []frontier.Dot) Change {
 			return Rejudge
 		}
 	}
+	if h.tombTerms() != earlier.tombTerms() && h.Candidates() > 0 {
+		return Rejudge
+	}
 	gone, changed := 0, false
 	for _, birth := range births {
 		l, was := h.lifeOf(birth), earlier.lifeOf(birth)

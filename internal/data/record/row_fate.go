@@ -60,8 +60,10 @@ func (h *Head) fateOf(a *Sibling) fate {
 func (h *Head) fateOfWhole(a *Sibling) fate {
 	if a.role() != isString {
 		return spent
-	} else if !a.exists() || !h.past.Has(a.Dot) {
+	} else if !h.past.Has(a.Dot) {
 		return rival
+	} else if !a.exists() {
+		return h.fateOfTomb(a)
 	} else if a.isOld() {
 		return h.fateOfOld(a)
 	}
@@ -289,16 +291,16 @@ func (h *Head) firstTakes(r *removal, a *Sibling) bool {
 // MayHaveLosers is false if only a row with several siblings can have a conflict.
 func (h *Head) MayHaveLosers() bool {
 	for i := range h.lives {
-		if l := &h.lives[i]; l.keepsLosers() && h.mayHaveLost(l) {
+		if l := &h.lives[i]; h.before.mayBeat(l) || l.keepsLosers() && h.mayHaveLost(l) {
 			return true
 		}
 	}
-	return false
+	return h.top == rank{} || len(h.before.lapsed) > 0 // a string says nothing of the old cells under it
 }
 
 func (h *Head) mayHaveLost(l *headLife) bool {
 	untaken := !h.isTaken(l)
-	return untaken && (l.lapsed() || h.before.mayBeat(l)) || slices.ContainsFunc(l.births, func(b rank) bool {
+	return untaken && l.lapsed() || slices.ContainsFunc(l.births, func(b rank) bool {
 		return untaken && (b.compare(h.rivalTop(l.kind)) <= 0 || l.kind == TypeHash && h.isDeleted(l, b.dot, 0)) ||
 			slices.ContainsFunc(h.removals, func(r removal) bool { return r.lives.Has(b.dot) && b.compare(r.under) < 0 })
 	})

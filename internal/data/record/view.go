@@ -20,6 +20,8 @@ type view struct {
 	underHead bool
 	// overrulesHead says that one would, but for a pin.
 	overrulesHead bool
+	// deletedAt is 0, unless the collection is below a DEL; see outlastsDelete.
+	deletedAt int64
 }
 
 // A cell is a sibling of a string or a row, with what has become of it.
@@ -69,6 +71,9 @@ func (s State) fullView() view {
 	v.voidSpent()
 	top := v.settle()
 	outranked := headTop.compare(top.rank()) > 0
+	if !outranked && headTop != (rank{}) && s.outlastsDelete(&v.cells[0]) && !slices.ContainsFunc(v.cells, func(c cell) bool { return c.shows() && c.exists() }) {
+		outranked, v.deletedAt = true, top.stamp
+	}
 	if v.overrulesHead = outranked && v.beatsHead(headBy); outranked && !v.overrulesHead {
 		v.yieldTo(headTop)
 	} else {
@@ -325,6 +330,9 @@ func (s State) stringRank() rank {
 	if !v.underHead {
 		top, _, _ := s.headTop()
 		return v.winner.base.rank().max(top)
+	}
+	if v.deletedAt != 0 {
+		return rank{}
 	}
 	if i := slices.IndexFunc(v.cells, func(c cell) bool { return !c.void }); i >= 0 {
 		return v.cells[i].base.rank()

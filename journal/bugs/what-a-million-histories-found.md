@@ -7,5 +7,9 @@
 | 10096895, 10100531, 10114723 | A member that had lost was neither shown nor listed on a third island, until the deleting island's chores had run and merged | A collection's `DEL` left its losers in their rows. Another write of the winner took away the proof that they had lost. The `DEL` now archives those of up to 1,000 rows itself. |
 | 10040327, 10042883, 10114649 | A conflict had an expired increment, or lacked one | A collection's `DEL` kept the key's ended strings, where the model and a string's `DEL` take them. It takes them now. |
 | 10079064 | An expired counter was listed | A `SET` had replaced the cell with the deadline that ended it, so the counter went by an older one, and no host logs a loser's end. The explorer already allowed for such ends, and now does here too. |
+| 10384094 | A score added up with an older one that a removal had beaten | A count on a blank base replaced the tomb that it stood for. It keeps it now, as any count does. |
+| 10454919, 10565169 | Of two counts of a member that began after its removal, one went to the history | One had a blank base, which did not know the other's `saw`. A row's count that has outlasted the floor now adds to it. |
+| 10366445 | A pinned key's version fell | A head's place in the list grew by a slash, which sorts before the separator. A comma ends it now. |
+| 10211539 | The model's own version fell | Another island's chore brought back the ranks of a freed key. The product's floor already covers that. |
 
 `TestHistoriesThatOnceDiffered` runs these.

@@ -71,10 +71,11 @@ func (k *island) free() {
 
 // versionRank starts the version. That of a freed key is above all that it had.
 func (k *island) versionRank() int {
-	if k.top == [4]int{} {
-		return 2 * k.floor[missingSince]
+	top := slices.Max(k.top[:])
+	if len(k.running()) == 0 { // another island's chore can bring the ranks back
+		return max(top, 2*k.floor[missingSince])
 	}
-	return slices.Max(k.top[:])
+	return top
 }
 
 // rounds are so many rounds, of which only one island has heard the last.

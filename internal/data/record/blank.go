@@ -19,6 +19,11 @@ func (a *base) reach() int64 {
 	return a.stamp
 }
 
+// standsFor reports whether a is another base, or a blank one in its place.
+func (a *base) standsFor(other *base) bool {
+	return a.dot == other.dot || a.isBlank() && a.reach() == other.stamp
+}
+
 // baseFor is the base of a count that finds its key missing, where top ranks highest. f may be nil.
 func (f *Floor) baseFor(top *base, freed bool) base {
 	next := top.bare()
@@ -40,7 +45,8 @@ func (s *Sibling) follows(lesser *Sibling) bool {
 	if lesser.base.exists {
 		return !lesser.base.isText() && (lesser.base.stamp == s.base.reach() || s.hadSeen(lesser.base.dot))
 	}
-	return lesser.base.stamp >= s.base.reach()
+	// A row's count that has outlasted the floor began after that write, though a DEL or an expiry may have hidden it.
+	return lesser.base.stamp >= s.base.reach() || lesser.in != membership{} && lesser.saw != nil && lesser.Stamp >= s.base.reach()
 }
 
 // GoneSince is the earliest stamp of a base that has none of the counts which the marker s has ended.

@@ -22,7 +22,8 @@ type HeadLife struct {
 func (h *Head) Lives() (lives []HeadLife) {
 	for i := range h.lives {
 		l := &h.lives[i]
-		lives = append(lives, HeadLife{l.nameSet(), l.records, l.runs(), l.lapsed(), l.notice})
+		overrun := l.lapsed() || len(l.adopts.Intersect(h.before.lapsed)) > 0
+		lives = append(lives, HeadLife{l.nameSet(), l.records, l.runs(), overrun, l.notice})
 	}
 	for i := range h.removals {
 		if r := &h.removals[i]; !h.hasLifeIn(r.lives) {

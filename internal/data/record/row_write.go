@@ -42,18 +42,18 @@ func (s State) WrittenAt(dot frontier.Dot) bool { return slices.Contains(s.conte
 // Rejoined is what the record at dot makes of a whole row, if its op has made next of the Shown part. open is the edit's Open.
 // The row may be zero unless h Hides some of it, or it HasTomb and the op counts. The result shares no memory with that.
 func (h *Head) Rejoined(row, next State, e *Edit, open *Op, dot frontier.Dot) (_ State, hidden []Sibling) {
-	var countsOn frontier.Dot // a tomb stays under a count, or what it had beaten would show once that count has ended
+	var countsOn base // a tomb stays under a count, or what it had beaten would show once that count has ended
 	for i := range next.siblings {
 		if a := &next.siblings[i]; a.Dot == dot && a.exists() {
 			if !a.base.exists {
-				countsOn = a.base.dot
+				countsOn = a.base
 			}
 			a.in, e.Adds = h.joins(e, open), true
 			a.in.birth = cmp.Or(e.Stays, a.in.birth)
 		}
 	}
 	kept, hidden := h.tidied(e.Type, row, Write{Dot: e.Follows, Stamp: next.Stamp()})
-	kept = slices.DeleteFunc(kept, func(a Sibling) bool { return h.fateOf(&a) == rival && (a.exists() || a.Dot != countsOn) })
+	kept = slices.DeleteFunc(kept, func(a Sibling) bool { return h.fateOf(&a) == rival && (a.exists() || !countsOn.standsFor(&a.base)) })
 	if len(hidden) > 0 { // what the row still lists would be archived again by each write
 		listed := among(h.Lost(e.Type, State{row.context, kept}))
 		hidden = slices.DeleteFunc(hidden, func(a Sibling) bool { return listed(a.Dot) })

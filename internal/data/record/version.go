@@ -81,7 +81,7 @@ func (s State) stringVersion(v *view) string {
 	}
 	// A head's writes take the place of the cells that they beat. But one from before the floor may be freed meanwhile.
 	if head, _, _ := s.headTop(); s.HasHead() && (!top.isBlank() || head.stamp >= top.stamp) {
-		places = append(places, string(appendSorting(nil, uint64(head.stamp), uint64(head.dot.Origin), head.dot.Seq))+s.headVersion())
+		places = append(places, string(appendSorting(nil, uint64(head.stamp), uint64(head.dot.Origin), head.dot.Seq))+s.headVersion()+",") // so a longer one sorts later
 	}
 	slices.Sort(places)
 	slices.Reverse(places)

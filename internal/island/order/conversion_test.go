@@ -151,7 +151,7 @@ func TestOldIslandsConvertApartAndThenJoinAsTheyWouldHave(t *testing.T) {
 		check("the merge after chores", h.Merged, first.afterChores(true))
 	}
 	// Listing everything as a conflict would satisfy the judge. journal/decisions/converting-old-data.md says why a few differ.
-	if t.Logf("of %d views, %d have another value, and %d other conflicts", views, otherValues, otherLists); otherValues*200 > views || otherLists*50 > views {
+	if t.Logf("of %d views, %d have another value, and %d other conflicts", views, otherValues, otherLists); otherValues*800 > views || otherLists*80 > views {
 		t.Error("that is too many")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 )
@@ -51,23 +52,29 @@ func TestATransactionThatWritesShowsNoHalfOfATransfer(t *testing.T) {
 				b.t.Errorf("%s gave %v", commands, o.Results)
 			}
 		}
-		b.runs("a-1", "ATOLL.EXEC 2 DECR depot 2 INCR tank")
 		b.Do("{do: heal}")
 	})
 }
 
-// The tank has the far site's 5 and the depot still has them too. See journal/bugs/totals-show-half-a-transfer.md.
-func TestOpenATransfersTotalsShowHalfOfAnotherAfterACutMerge(t *testing.T) {
+// The tank has the far site's 5 and the depot still has them too.
+func TestATransfersTotalsShowNoHalfOfAnotherAfterACutMerge(t *testing.T) {
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
 		b.inMergeOfATransfer()
 		b.runs("a-1", "INCRBY tank 0")
 		b.Run(1500 * ms) // for the list of keys
 		b.cutMergeShort()
-		o, sum := b.runAll("a-1", "ATOLL.EXEC 2 DECR depot 2 INCR tank")[0], int64(0)
-		for _, result := range o.Results {
-			sum += result.Number
+		const transfer = "ATOLL.EXEC 2 DECR depot 2 INCR tank"
+		if o := b.runAll("a-1", transfer)[0]; o.Reason.Code != refusal.HalfMerged {
+			b.t.Errorf("the transfer gave %v, and the refusal %q", o.Results, o.Reason)
 		}
-		b.expectFailure(o.Fate == order.Saved && sum != 100, "the totals add up to %d", sum)
+		// The far site has not changed the truck, and the depot has nothing of a transfer.
+		for _, allowed := range []string{"ATOLL.EXEC 2 DECR depot 2 INCR van", "ATOLL.EXEC 2 DECR tank 2 INCR truck", "DECR depot", "INCR tank"} {
+			b.runs("a-1", allowed)
+		}
 		b.Do("{do: heal}")
+		b.awaitMerge()
+		if results := b.runAll("a-1", transfer)[0].Results; len(results) != 2 || results[0].Number+results[1].Number != 98 {
+			b.t.Errorf("after the heal the transfer gave %v", results)
+		}
 	})
 }

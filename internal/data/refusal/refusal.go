@@ -59,6 +59,10 @@ const (
 	TokenAhead
 	BelowFloor
 
+	// From the host again.
+
+	HalfMerged
+
 	codes
 )
 
@@ -67,17 +71,18 @@ var table = [codes]struct {
 	// final begins the error of a write that would be refused again, if it was its request's only command.
 	final string
 }{
-	Merging:   {text: "these keys hold too much data that is still being merged"},
-	Oversized: {final: "ERR", text: phrase.TooMuchOldData + ": the limit for one command is 16 MiB, 2 MiB of values that it edits or displaces, 10,000 members (1 MiB) that it removes or copies, 100,000 that it looks at, and 512 KiB in its reply (64 KiB under an ID)"},
-	NoKeeper:  {text: phrase.NoKeeper + " is in reach, and this key was not written since"},
-	TooLate:   {text: "the write reached the host too late, and might have replaced a later one"},
-	OnItsWay:  {text: "the key is " + phrase.OnItsWay + " from the other side of a merge"},
-	Ungranted: {text: "the holder of a share of this stock has yet to agree"},
-	HostBusy:  {text: "the host has too many long scripts or queries to run"},
-	Overran:   {final: "ERR", text: "the script took too much time or memory, and none of it took effect: the limit is 500,000 steps, and 16 bytes count as one; or it needs a library that only Redis has, such as cmsgpack"},
-	OnStock:   {final: "WRONGTYPE", text: "a write to several keys has met one of the wrong type: only ATOLL.STOCK, ATOLL.TAKE and ATOLL.PUT change a stock, and they change no other key"},
-	Unmerged:  {text: "the host lacks records that this write may depend on, until a merge has ended"},
-	StoreFull: {final: "ERR", text: phrase.StoreFull},
+	Merging:    {text: "these keys hold too much data that is still being merged"},
+	Oversized:  {final: "ERR", text: phrase.TooMuchOldData + ": the limit for one command is 16 MiB, 2 MiB of values that it edits or displaces, 10,000 members (1 MiB) that it removes or copies, 100,000 that it looks at, and 512 KiB in its reply (64 KiB under an ID)"},
+	NoKeeper:   {text: phrase.NoKeeper + " is in reach, and this key was not written since"},
+	TooLate:    {text: "the write reached the host too late, and might have replaced a later one"},
+	OnItsWay:   {text: "the key is " + phrase.OnItsWay + " from the other side of a merge"},
+	Ungranted:  {text: "the holder of a share of this stock has yet to agree"},
+	HostBusy:   {text: "the host has too many long scripts or queries to run"},
+	Overran:    {final: "ERR", text: "the script took too much time or memory, and none of it took effect: the limit is 500,000 steps, and 16 bytes count as one; or it needs a library that only Redis has, such as cmsgpack"},
+	OnStock:    {final: "WRONGTYPE", text: "a write to several keys has met one of the wrong type: only ATOLL.STOCK, ATOLL.TAKE and ATOLL.PUT change a stock, and they change no other key"},
+	Unmerged:   {text: "the host lacks records that this write may depend on, until a merge has ended"},
+	HalfMerged: {text: "a split has cut a merge short, and the reply could show half of the other side's write to these keys: until the heal, send the commands one at a time"},
+	StoreFull:  {final: "ERR", text: phrase.StoreFull},
 
 	Alone:         {text: "this node is alone"},
 	NoHost:        {text: "no confirmed host"},

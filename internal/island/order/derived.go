@@ -31,8 +31,8 @@ func (s *sequencer) read(st *step) record.Result {
 	return record.Result{Status: record.Skipped, Existed: exists, Old: value, Number: state.Deadline()}
 }
 
-// readsTorn reports whether a request would show some keys out of step.
-func (s *sequencer) readsTorn(steps []step) bool {
+// showsHalf reports whether a request would show some keys out of step: as a read here would, and for as long as a split lasts.
+func (s *sequencer) showsHalf(steps []step) (readsTorn, tellsTorn bool) {
 	var reads []*step
 	writesSeveral := false
 	for i := range steps {
@@ -41,7 +41,7 @@ func (s *sequencer) readsTorn(steps []step) bool {
 			reads = append(reads, &steps[i])
 		}
 	}
-	return len(reads) > 1 && s.torn(reads) || (len(reads) > 0 || writesSeveral) && s.tellsTorn(steps)
+	return len(reads) > 1 && s.torn(reads), (len(reads) > 0 || writesSeveral) && s.tellsTorn(steps)
 }
 
 func (s *sequencer) torn(reads []*step) bool {

@@ -171,7 +171,8 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	s.takeLists(steps)
 	s.turns.take(steps[0].op.Turn, steps[0].writer)
 	name := steps[0].op.Name
-	unmerged := s.Owing && slices.ContainsFunc(steps, step.needsHostsCopy) || s.readsTorn(steps)
+	readsTorn, tellsTorn := s.showsHalf(steps)
+	unmerged := s.Owing && slices.ContainsFunc(steps, step.needsHostsCopy) || readsTorn || tellsTorn
 	runnable := !s.turns.late && !unmerged && s.knows(steps) && !s.fenced(name)
 	full := runnable && s.lacksRoom(steps)
 	if runnable && !full {
@@ -196,6 +197,8 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 		s.refuse(steps, ticket, seq, record.Result{Status: record.NoRoom, Old: []byte(s.NoRoom)})
 	case s.veto != record.Applied:
 		s.refuse(steps, ticket, seq, record.Result{Status: s.veto})
+	case tellsTorn:
+		s.refuse(steps, ticket, seq, halfMerged)
 	case unmerged:
 		s.refuse(steps, ticket, seq, record.Result{Status: record.Unmerged})
 	case end == oversized:

@@ -52,13 +52,8 @@ func oneSided(o *epoch.Opening) (records frontier.Frontier) {
 
 // tellsTorn reports whether a transaction's answer would show some keys out of step, though it may only write.
 // It has all that the island's records have made of them, so that takes records which a split has put out of reach.
-// One that only counts goes on even then, since its effect is right whatever it finds.
 func (s *sequencer) tellsTorn(steps []step) bool {
-	reads := false
-	for i := 0; i < len(steps) && !reads; i++ {
-		op := &steps[i].op
-		reads = tells(op) && (!op.Kind.Adds() || op.Kind == record.Incr && op.Delta == 0)
-	}
+	reads := slices.ContainsFunc(steps, func(st step) bool { return tells(&st.op) })
 	if !reads || s.Lacks == nil {
 		return false
 	}

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/spf13/pflag"
 
 	"atoll/internal/data/secret"
 	"atoll/internal/data/session"
@@ -140,5 +143,19 @@ func TestNoNodeRunsWithAChosenSecretAndItsFolderGoesOnWithTheNext(t *testing.T) 
 	}
 	if err := added.Do(t.Context(), "ATOLL.SESSION", earlier).Err(); err == nil {
 		t.Error("a node with no old secret took that token")
+	}
+}
+
+// A node signs its probes with the old secret too, so they would test guesses of it.
+func TestAChosenOldSecretMakesNoLink(t *testing.T) {
+	t.Parallel()
+	const phrase = "tide and gull, wharf 81 by kelp"
+	var f serveFlags
+	flags := pflag.NewFlagSet("serve", pflag.ContinueOnError)
+	f.add(flags)
+	meshtest.Must(t, flags.Parse([]string{"--dir", t.TempDir(), "--id", "a", "--secret-file", successorOf(t, phrase), "--old-secret-file", fileWith(t, "chosen", phrase)}))
+	cfg, err := f.config(slog.New(slog.DiscardHandler))
+	if meshtest.Must(t, err); len(cfg.OldSecret) > 0 || string(cfg.ChosenSecret) != phrase {
+		t.Errorf("links take %q, and files %q", cfg.OldSecret, cfg.ChosenSecret)
 	}
 }

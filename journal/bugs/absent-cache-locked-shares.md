@@ -1,6 +1,6 @@
 # One absent cache locked a restarted keeper's shares
 
-**Since undone** for a holder's restart; see [snapshots](../decisions/snapshots.md).
+**Since then** the list was dropped for a while, and now has [a witness](../decisions/snapshots.md#a-list-with-a-witness).
 
 **Found by** a model-run tester of the known issues (`known/dead-cache-locks-shares`).
 

@@ -27,4 +27,8 @@ The median write took 41 ms before and after. Keepers' own apps and other sites 
 
 **A wrong guess.** I first took the keeper's samples of the other sites' lag as they were. They leave out the epoch's own batches unless an `OK` waits, so nothing was held, and every cache gave up its outposts.
 
-**Left.** An outpost speaks before it syncs. If all of them lose their power within those 25 ms too, and the host's site stays away, they lack the write.
+## An outpost spoke before it synced
+
+If the outposts lost their power within those 25 ms, and the cache too, it started among them and gave the older value. `TestACacheOfTheHostsSiteDoesNotGoBackIfTheOutpostsCrashWithIt` failed so.
+
+An outpost now syncs each batch at once, and speaks afterwards. A slow keeper is no outpost. Each `OK` at the host's site waits for one more sync, and two keepers sync as often as the host does. Two words, one for an `OK` and a later one for a read, would not do: a write through a cache shows its value too.

@@ -10,4 +10,6 @@
 
 **Tests.** `TestNoNodeRunsWithAChosenSecretAndItsFolderGoesOnWithTheNext`, whose three refusals fail without it, and `TestAChosenSecretsSuccessorKeepsItsFoldersAndOwesItNoName`. `TestANodeServesTheFolderOfRelease010` takes a real folder through the step.
 
+Each of the fix's three parts was then taken out alone. With no refusal, and with a successor that keeps the chosen secret's hash as its name, those tests failed. With a chosen old secret that signs probes, none did. `TestAChosenOldSecretMakesNoLink` now does.
+
 **Left.** Packets and tokens from before the upgrade still test guesses of the old secret, and so do those of a mesh that release 0.5.0 or earlier moved off it. That secret opens only the files that were carried under it.

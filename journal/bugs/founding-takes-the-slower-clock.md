@@ -8,10 +8,10 @@
 
 **Why two nodes cannot do better.** In one run it is Tuesday, and the joiner is a day behind. In another it is Monday, and the founder is a day ahead. Both nodes read the same clocks in both runs, which need different answers. Trusting the founder would only swap the run that fails, for the worse one: a write that is stamped in the future beats all until then. `TestAFounderWithAWrongClock` has that run.
 
-**Fix.** A third node can tell. A founder whose wall clock has been ahead since the founding sends the host the correction as soon as most known nodes agree with it (`role/member/wall.go`). It need not be the host itself.
+**Fix.** Later nodes can tell. A node whose wall clock has never agreed with the mesh clock sends the host the correction, as soon as most known nodes agree with it (`role/member/wall.go`). Its disk keeps that fact. The mesh then has the clock that it would have had if those nodes had all met at once.
 
-**Not chosen.** Any majority in a mesh's first hour. Clocks that jump, or a site that reboots with wrong ones, could then move a mesh whose founders had agreed.
+**Not chosen.** Any majority in a mesh's first hour. Clocks that jump, or a site that reboots with wrong ones, could then move a mesh whose founders had agreed. The first fix let only a founder do this, only forwards and only in its first run. So two wrong founders kept their clock for 6 hours, or for ever if one was the host.
 
-**Left.** If that founder restarts before a third node joins, or both founders are slow, the correction waits for 6 hours, with the `wrong_clock` warning.
+**Cost.** If most clocks jump to one wrong time, and a new node joins with it too, the operator no longer has 6 hours to act. Writes keep their order and keys their time left, either way.
 
-**Test.** `founding-takes-the-slower-clock`, which was an open case.
+**Tests.** `founding-takes-the-slower-clock`, and `TestAMeshTakesTheTimeThatMostOfItsNodesJoinedWith`, whose four runs failed before.

@@ -97,4 +97,4 @@ A model that wrote none of these tried to tell each pair apart, on paper, from t
 
 **The answer for both leaders' write** is open to doubt. With 100 as the winner, a confirmed increment goes to the history in both runs. With 41, run 1 is right, and in run 2 the confirmed `SET` goes there. So 41 undoes fewer confirmed writes, and a late tail already gets it. But that changes the documented rule of merges for run 2.
 
-**A snapshot from shortly before the last contact.** Other nodes have then had packets from a later state of that folder than the one that returns. They miss it only because the age is advertised every 10 minutes, and because a witness forgets it at a restart. A count of the folder's syncs in each heartbeat and ack, which witnesses save, would show the rollback. This stays a known issue.
+**A snapshot from shortly before the last contact.** Other nodes have then had packets from a later state of that folder than the one that returns. They miss it only because the age is advertised every 10 minutes, and because a witness forgets it at a restart. [That is fixed](snapshots.md#ages-at-the-neighbours), to within a second.

@@ -20,4 +20,37 @@
 - About 4 bytes in an advert, and one advert from each keeper every 10 minutes.
 - After a holder's restart, one absent cache locks its older shares again, until that is back or written off. In a mesh of hundreds that will be usual. The case `dead-cache-locks-shares` is open again.
 
-**Left.** Witnesses remember only while they run, and a cache renews its age only with its other news. A node that runs out of sight until it is as old as it was seen, and then restarts, is missed too. The rest is [two runs that look the same](runs-that-look-the-same-mesh.md#a-snapshot-from-after-the-last-contact).
+Both were replaced, as follows.
+
+## Ages at the neighbours
+
+A second reader found that others had often heard from a later state, and missed it only because adverts came every 10 minutes and nobody saved them.
+
+An age is now the time of the last save of `meta`, and the number of records held. So any save that matters raises it. A node tells it each second, if it has changed, to its best neighbour at its site and the best at another. Those save it with their own `meta`, and within a second of losing sight of that node. An advert gives only the age at the start, so no advert is sent for it.
+
+| Option | Verdict |
+|---|---|
+| A count of saves in the directory | Every directory would always differ from its neighbour's |
+| Save `meta` each second under load, so that time alone would do | Three more syncs a second beside the host's log |
+| The witness tells the returning node, which judges itself | A roll call could end before that message came |
+
+**Cost.** About 12 bytes a second on two links of a busy node, and none for an idle one. An operator must now write off a snapshot of any age.
+
+**Test.** `TestASnapshotFromJustBeforeTheLastContactAnswersForNobody`.
+
+## A list with a witness
+
+With no saved list, one dead cache locked every restarted holder's shares. With one, a snapshot brought back a cache that had since stood by. The rule that ends both: **a holder relies on a change to its list only once a second disk has it.** That is the same budget as a write's.
+
+Each node has a count in the directory. The list has each cache's count as it was then. To strike one off, the holder raises the count and *deposits* it with a node that is not on the list (`role/member/deposits.go`). Only then does it answer an epoch which that cache leads. A settlement waits for the witness, and excuses no cache whose count has risen.
+
+| Option | Verdict |
+|---|---|
+| Keep the list in other nodes' memory | A site's power cut loses it, and it says nothing of a holder that was out of sight |
+| One list for the mesh, which each cache joins and leaves by itself | A cache's own snapshot would then do the harm |
+| Trust the list after a short absence only | A site that is off overnight would be locked again |
+| Excuse keepers that have not led, too | `TestARestartedHolderWaitsForAKeeperThatHasNeverLed` has the run that this gets wrong |
+
+**Costs.** A holder that is cut off with only listed caches refuses takes until it meets another node. So it never lists the two best other nodes of its site, and waits for those as for keepers. A take also waits for one deposit after a listed cache has become a leader.
+
+**Tests.** `TestARestartedHolderDoesNotWaitForCaches` and the case `dead-cache-locks-shares` failed before. `TestAHoldersSnapshotExcusesNoCacheThatHasStoodBySince` gives the units out twice if the count is not raised.

@@ -269,6 +269,44 @@ func TestAFounderWithAWrongClock(t *testing.T) {
 	}
 }
 
+func TestAMeshTakesTheTimeThatMostOfItsNodesJoinedWith(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		founders [2]time.Duration
+		restarts bool
+	}{
+		"both founders are slow": {[2]time.Duration{-day, -day}, false},
+		"both are fast":          {[2]time.Duration{day, day}, false},
+		"neither has a clock":    {[2]time.Duration{in1970, in1970}, false},
+		"the right one restarts": {[2]time.Duration{-day, 0}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			unjudged(t, pairAndThree, idle(), func(b bench) {
+				b.machines[0].wallOffset, b.machines[1].wallOffset = c.founders[0], c.founders[1]
+				b.refound(2)
+				b.save("a-1", lasting(plainSet("k", "v"), time.Minute))
+				joiners := b.machines[2:]
+				if c.restarts {
+					b.crashAndStart("a-1")
+					joiners = joiners[:1]
+				}
+				b.startAll(scenario.DiskKept, joiners...)
+				b.Run(10 * time.Second)
+				host := b.Machine("a-0")
+				if wrong := time.UnixMilli(host.Node.MeshTime(host.Clock())).Sub(wallAtZero.Add(b.now)); c.founders[0] < 0 && wrong.Abs() > time.Second {
+					b.t.Errorf("the mesh clock is off by %v", wrong)
+				}
+				if warning := b.clockWarning("b-0"); !strings.Contains(warning, "a-0") || strings.Contains(warning, "b-0") {
+					b.t.Errorf("the warning is %q", warning)
+				}
+				if left := b.lifeLeft("b-0", "k"); left < 40*time.Second || left > 51*time.Second {
+					b.t.Errorf("a key has %v left", left)
+				}
+			})
+		})
+	}
+}
+
 func TestHistoryAgesOnlyByTimeThatHasPassed(t *testing.T) {
 	t.Parallel()
 	const age = 40 * time.Second

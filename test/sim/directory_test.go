@@ -328,7 +328,7 @@ func TestASnapshotThatIsOlderThanItsNodeWasSeenAnswersForNobody(t *testing.T) {
 			b.refound(3)
 			m := b.Machine("b-0")
 			m.oldDisk = m.Disk.Clone()
-			b.Run(11 * time.Minute) // with no news, so only the age renews its advert
+			b.Run(11 * time.Minute)
 			b.Kill(m, true)
 			b.Start(m, disk)
 			b.Run(10 * time.Second)
@@ -337,6 +337,35 @@ func TestASnapshotThatIsOlderThanItsNodeWasSeenAnswersForNobody(t *testing.T) {
 				b.mustForget("a-1", true, m.ID)
 				b.expectOutcome("a-1", "x", record.NotSaved)
 			}
+		})
+	}
+}
+
+// The snapshot lacks one write, or one save of the meta file. Every node crashes before it is started.
+func TestASnapshotFromJustBeforeTheLastContactAnswersForNobody(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(b bench){
+		"a write":    func(b bench) { b.set("a-0", "k", "v") },
+		"a newcomer": func(b bench) { b.Start(b.Machine("b-1"), scenario.DiskKept) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			unjudged(t, pairAndThree, idle(), func(b bench) {
+				b.refound(3)
+				m := b.Machine("b-0")
+				m.oldDisk = m.Disk.Clone()
+				change(b)
+				b.Run(3 * time.Second)
+				b.Kill(m, true)
+				b.Run(3 * time.Second)
+				others := slices.DeleteFunc(slices.Clone(b.machines), func(m *Machine) bool { return !m.Running() })
+				b.killAll(others...)
+				b.startAll(scenario.DiskKept, others...)
+				b.Start(m, scenario.DiskOld)
+				b.Run(10 * time.Second)
+				b.expectOutcome("a-1", "x", record.Unknown)
+				b.mustForget("a-1", true, m.ID)
+				b.expectOutcome("a-1", "x", record.NotSaved)
+			})
 		})
 	}
 }

@@ -269,6 +269,28 @@ func TestACacheOfTheHostsSiteThatCrashesAsItsLinkFailsDoesNotGoBack(t *testing.T
 	}
 }
 
+// The outposts lose their power at the instant at which the cache shows a value.
+func TestACacheOfTheHostsSiteDoesNotGoBackIfTheOutpostsCrashWithIt(t *testing.T) {
+	t.Parallel()
+	unjudged(t, poweredSites, idle(), func(b bench) {
+		m, shown := b.Machine("a-4"), ""
+		b.Run(6 * time.Second)
+		b.set(m.ID, "k", "old")
+		b.Run(time.Second)
+		b.send("a-0", setOp("k", "new"))
+		b.awaitInstant("the cache shows the value", func() bool {
+			b.readNow(m, "k", func(value string) { shown = value })
+			return shown == "new"
+		})
+		crashed := append([]*Machine{m}, b.machines[12:]...)
+		b.killAll(crashed...)
+		b.Do("{do: split, sides: [[b, a-4], [rest]]}")
+		b.startAll(scenario.DiskKept, crashed...)
+		b.servesOnly(m.ID, "k", "new", 8*time.Second)
+		b.wantRead(m.ID, "k", "new")
+	})
+}
+
 func TestOnlyReadsOfUnsentWritesWaitAtTheHostsSite(t *testing.T) {
 	onSeeds(t, poweredSites, idle(), func(b bench) {
 		b.Run(6 * time.Second)
@@ -331,4 +353,49 @@ func (b bench) showWithAFailedDisk(fault DiskFault, before, after time.Duration)
 	}
 	b.Do("{do: heal}")
 	b.awaitValues("k", "new")
+}
+
+// The cache goes on through a split that comes before or after its disk fails. It crashes, and starts on the other side.
+func TestACacheWithAFailedDiskServesWhileOthersAreAwayAndDoesNotGoBack(t *testing.T) {
+	for _, fault := range []DiskFault{DiskFull, DiskHangs, DiskFailsSync} {
+		for _, splitsFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(fault, " ", splitsFirst), func(t *testing.T) {
+				t.Parallel()
+				unjudged(t, calmSites, idle(), func(b bench) { b.serveWithAFailedDisk(fault, splitsFirst) })
+			})
+		}
+	}
+}
+
+func (b bench) serveWithAFailedDisk(fault DiskFault, splitsFirst bool) {
+	m := b.Machine("b-4")
+	split := func() { b.doAndSettle("{do: split, sides: [[a], [b]]}") }
+	b.Run(6 * time.Second)
+	b.set(m.ID, "k", "old")
+	if b.Run(6 * time.Second); splitsFirst {
+		split()
+	}
+	b.BreakDisk(m, fault, time.Minute)
+	for end := b.now + 8*time.Second; b.now < end; b.Run(200 * ms) {
+		b.send(m.ID, setOp("busy", "1"))
+	}
+	if !splitsFirst {
+		split()
+	}
+	b.set(m.ID, "k", "new")
+	b.wantRead(m.ID, "k", "new")
+
+	b.Kill(m, true)
+	b.BreakDisk(m, DiskHangs, 0) // which mends it
+	b.doAndSettle("{do: split, sides: [[a, b-4], [rest]]}")
+	for range 2 {
+		b.Start(m, scenario.DiskKept)
+		b.servesOnly(m.ID, "k", "new", 6*time.Second)
+		b.Kill(m, true)
+	}
+	b.Kill(b.Machine("b-3"), true)
+	b.doAndSettle("{do: heal}")
+	b.Start(m, scenario.DiskKept)
+	b.Run(4 * time.Second)
+	b.wantRead(m.ID, "k", "new")
 }

@@ -16,12 +16,14 @@ var stockKey = []byte("stock of beds")
 func takeOp(units int64) record.Op { return record.Op{Kind: record.Take, Key: stockKey, Delta: units} }
 
 // withStock runs a script on three sites of two keepers and a cache. Site a has the host and 6 units, and b-0 holds 4.
-func withStock(t *testing.T, script func(b bench)) {
+func withStock(t *testing.T, script func(b bench)) { withStockIn(t, threeSites, script) }
+
+func withStockIn(t *testing.T, mesh string, script func(b bench)) {
 	o := idle()
 	for range 3 {
 		o.Roles = append(o.Roles, cache.RoleAuto, cache.RoleAuto, cache.RoleCache)
 	}
-	onSeeds(t, threeSites, o, func(b bench) {
+	onSeeds(t, mesh, o, func(b bench) {
 		b.Run(5 * time.Second)
 		b.save("c-2", record.SupplyOp(stockKey, record.Delivery{Site: "a", Units: 6}, record.Delivery{Site: "b", Units: 4}))
 		b.Run(time.Second)

@@ -72,8 +72,9 @@ const (
 
 	KindPubSub // package pubsub
 
-	KindToHolder // package stock
-	KindShareAsk
+	KindToNode // wraps a message for one member, with its route
+
+	KindShareAsk // package stock
 	KindShareGrant
 	KindSettle
 	KindSettled
@@ -90,4 +91,7 @@ const (
 	KindLongTurn  // package member
 	KindUserMarks // package users, from wire version 7
 	KindOffsite   // package member, only up and down the tree
+
+	KindDeposit // package member
+	KindDeposited
 )

@@ -295,9 +295,3 @@ func (c *Clock) Corrected(now time.Duration, by int64) Reading {
 	}
 	return r.setAnew(r.Time+by, r.Since+by-guessCost)
 }
-
-// JustFounded reports whether the clock is a new mesh's first, and was set a moment ago.
-func (c *Clock) JustFounded(now time.Duration) bool {
-	r := c.Read(now)
-	return c.running && r.Guesses == 1 && r.ran() < foundingTime
-}

@@ -24,8 +24,6 @@ const (
 	guessCost = 3_600_000
 	// inStep is the difference between two clocks that a message's delay explains.
 	inStep = 2_000
-	// foundingTime is longer than the first nodes take to get their clock from the first host.
-	foundingTime = 5_000
 )
 
 // An Offer is what a member tells a new host of the time.

@@ -19,7 +19,8 @@ type Holder struct {
 	// SendUp sends a message to the host. It may be lost.
 	SendUp func(now time.Duration, msg []byte)
 	// HasStock reports whether the node's copy has any. A mesh with none sends nothing.
-	HasStock func() bool
+	HasStock  func() bool
+	Directory Directory
 
 	bystanders
 	hasStock bool // or has been asked for one

@@ -28,6 +28,8 @@ type Island interface {
 	Complete() bool
 	// Accounted is Complete if some sorted nodes may be absent.
 	Accounted(excused []string) bool
+	// Strikes is that of Directory.
+	Strikes(node string) uint64
 	// Retired reports that a node stopped with nothing of its own, was forgotten, and is written off.
 	Retired(node string) bool
 	Held() frontier.Frontier
@@ -141,16 +143,27 @@ func (h *Host) OnSettle(r *wire.Reader) error {
 func (h *Host) settle(now time.Duration) {
 	for ; len(h.settling) > 0; h.settling = h.settling[1:] {
 		s, held := h.settling[0], h.island.Held()
-		if !h.island.Accounted(s.excused) { // its holder asks again
+		excused := h.stillIdle(s.excused)
+		if !h.island.Accounted(excused) { // its holder asks again
 			continue
 		}
-		if !held.Covers(s.records) || !h.island.AllAnswered(s.round, s.excused) {
+		if !held.Covers(s.records) || !h.island.AllAnswered(s.round, excused) {
 			h.callRoll(now)
 			return
 		}
 		s.records, s.excused = held, nil
 		h.island.Send(s.node, s.encode(wire.KindSettled))
 	}
+}
+
+// stillIdle names those that no holder has struck off since. A witness's answer to the roll counts only once the host has its counts.
+func (h *Host) stillIdle(listed []Bystander) (ids []string) {
+	for _, b := range listed {
+		if h.island.Strikes(b.ID) <= b.Strikes {
+			ids = append(ids, b.ID)
+		}
+	}
+	return ids
 }
 
 func (h *Host) callRoll(now time.Duration) {

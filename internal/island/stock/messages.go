@@ -77,13 +77,13 @@ type settlement struct {
 	heard uint64 // how many asks, and changes of its caches, the holder had had
 	// records has every take under those asks, but for this epoch's, and every take that an earlier boot granted.
 	records frontier.Frontier
-	excused []string // the absent bystanders, sorted. They are left out if there are none
+	excused []Bystander // the absent bystanders, sorted. They are left out if there are none
 }
 
 func (s settlement) encode(kind byte) []byte {
 	b := s.records.Append(wire.AppendUint(wire.AppendFixed(wire.AppendBytes(s.epoch.Message(kind), s.node), s.boot), s.heard))
-	for _, id := range s.excused {
-		b = wire.AppendBytes(b, id)
+	for _, c := range s.excused {
+		b = c.Append(b)
 	}
 	return b
 }
@@ -91,7 +91,7 @@ func (s settlement) encode(kind byte) []byte {
 func readSettlement(r *wire.Reader) settlement {
 	s := settlement{epoch.ReadTag(r), r.Text(), r.Fixed(), r.Uint(), frontier.Read(r), nil}
 	for r.Len() > 0 {
-		s.excused = append(s.excused, r.Text())
+		s.excused = append(s.excused, ReadBystander(r))
 	}
 	return s
 }

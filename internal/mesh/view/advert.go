@@ -67,7 +67,7 @@ type Advert struct {
 	Bid    Bid
 
 	folder    folder
-	age       age
+	age       Age           // when this run started
 	searching bool          // see search.go
 	slowJoin  time.Duration // see View
 	failures  byte          // counts the links that it has lost and not closed on purpose

@@ -27,6 +27,7 @@ type node struct {
 	addresses []netip.AddrPort
 	tenure    uint64   // odd while it is forgotten
 	folders   []folder // sorted by ID
+	strikes   uint64   // see stock.Bystander
 
 	member    bool
 	lastAge   lastAge
@@ -72,6 +73,8 @@ type directory struct {
 	met    []*node // those with a site; read through ranked
 	order  []int32 // their slots
 	sorted bool
+
+	hasLastAges bool // see HasLastAges
 
 	changes  uint64
 	saved    []byte              // nil once stale

@@ -19,6 +19,7 @@ type entry struct {
 	id      string
 	tenure  uint64
 	folders []folder
+	strikes uint64
 
 	// The description is left out for a neighbour that has met the same nodes.
 	described bool
@@ -32,15 +33,26 @@ type entry struct {
 func (n *node) listed() bool { return n.site != nil || n.tenure > 0 }
 
 func (n *node) appendEntry(b []byte, described bool) []byte {
-	e := entry{id: n.id, tenure: n.tenure, folders: n.folders}
+	e := entry{id: n.id, tenure: n.tenure, folders: n.folders, strikes: n.strikes}
 	if described && n.site != nil {
 		e.described, e.site, e.near, e.ram, e.addresses = true, n.site.name, n.site.near, n.ram, n.addresses
 	}
 	return e.append(b)
 }
 
+// These bits say which parts an entry has.
+const (
+	isDescribed = 1 << iota
+	hasStrikes
+)
+
 func (e *entry) append(b []byte) []byte {
-	if b = wire.AppendBool(wire.AppendList(appendVersion(b, e.id, e.tenure), e.folders, folder.append), e.described); !e.described {
+	b = wire.AppendBool(wire.AppendList(appendVersion(b, e.id, e.tenure), e.folders, folder.append), e.described)
+	if e.strikes > 0 {
+		b[len(b)-1] |= hasStrikes
+		b = wire.AppendUint(b, e.strikes)
+	}
+	if !e.described {
 		return b
 	}
 	b = wire.AppendBool(wire.AppendBytes(b, e.site), e.near)
@@ -48,8 +60,12 @@ func (e *entry) append(b []byte) []byte {
 }
 
 func readEntry(r *wire.Reader) entry {
-	e := entry{id: r.Text(), tenure: r.Uint(), folders: wire.ReadList(r, readFolder), described: r.Bool()}
-	if e.described {
+	e := entry{id: r.Text(), tenure: r.Uint(), folders: wire.ReadList(r, readFolder)}
+	has := r.Byte()
+	if has&hasStrikes != 0 {
+		e.strikes = r.Uint()
+	}
+	if e.described = has&isDescribed != 0; e.described {
 		e.site, e.near, e.ram, e.addresses = r.Text(), r.Bool(), r.Uint(), readAddresses(r)
 	}
 	if !validID(e.id) || e.tenure >= maxSeq || len(e.site) > maxName {
@@ -70,7 +86,31 @@ func (m *Mesh) join(n *node, e entry) (urgent bool) {
 	for _, f := range e.folders {
 		urgent = m.noteFolder(n, f) || urgent
 	}
+	urgent = m.noteStrikes(n, e.strikes) || urgent
 	return m.noteTenure(n, e.tenure) || urgent
+}
+
+func (m *Mesh) noteStrikes(n *node, strikes uint64) (news bool) {
+	if news = strikes > n.strikes && strikes < maxSeq; news {
+		n.strikes = strikes
+		m.touch()
+	}
+	return news
+}
+
+// Strikes is a count that only rises; see stock.Bystander.
+func (m *Mesh) Strikes(id string) uint64 {
+	if n := m.find([]byte(id)); n != nil {
+		return n.strikes
+	}
+	return 0
+}
+
+// RaiseStrikes makes a known node's count at least so much, and passes that on.
+func (m *Mesh) RaiseStrikes(id string, to uint64) {
+	if n := m.find([]byte(id)); n != nil && m.noteStrikes(n, to) {
+		m.spreadEntries(nil, []*node{n})
+	}
 }
 
 func (m *Mesh) hearEntries(from *neighbour, r *wire.Reader) error {
@@ -96,6 +136,17 @@ func (m *Mesh) hearEntries(from *neighbour, r *wire.Reader) error {
 // ExportDirectory gives every entry, for an island that has no link to this one.
 func (m *Mesh) ExportDirectory() []byte {
 	return m.appendEntries(wire.AppendBytes(nil, m.own.next.Site))
+}
+
+// ExportEntries is ExportDirectory for some known nodes.
+func (m *Mesh) ExportEntries(ids []string) []byte {
+	b := wire.AppendBytes(nil, m.own.next.Site)
+	for _, id := range ids {
+		if n := m.find([]byte(id)); n != nil {
+			b = n.appendEntry(b, true)
+		}
+	}
+	return b
 }
 
 // ImportDirectory joins a result of ExportDirectory, and passes its news on.
@@ -216,7 +267,7 @@ func (m *Mesh) sendEntries(to *neighbour) {
 	}
 	var nodes []*node
 	for _, n := range m.nodes {
-		advertised := n.member && n.tenure == 0 && len(n.folders) == 1 && n.folders[0] == m.adverts[n.slot].folder
+		advertised := n.member && n.tenure == 0 && n.strikes == 0 && len(n.folders) == 1 && n.folders[0] == m.adverts[n.slot].folder
 		if part := n.hash % parts; n.listed() && !advertised && own.parts[part] != to.exchange.theirs.parts[part] {
 			nodes = append(nodes, n)
 		}

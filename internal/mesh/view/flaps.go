@@ -112,6 +112,7 @@ func (m *Mesh) noteAbsences(now time.Duration, v *View) {
 		}
 		if old := m.view; old != nil && int(n.slot) < len(old.bySlot) && old.bySlot[n.slot] != nil {
 			m.noteFailure(now, n, old.bySlot[n.slot].Boot)
+			m.hasLastAges = m.hasLastAges || n.lastAge.Age != Age{}
 			h := m.flaps.history[n]
 			h.leftAt, h.leftBoot, m.probes.lostAt = now, h.boot, now
 		}

@@ -22,6 +22,7 @@ const (
 	kindHost               // before a hello: the host of the sender's side, if any; see flaps.go
 	kindBoots              // see twins.go
 	kindDuel
+	kindAge // see rollbacks.go
 )
 
 // maxBatch is the size at which a list of adverts goes on in another message.
@@ -70,6 +71,8 @@ func (m *Mesh) Message(now time.Duration, peer string, msg []byte) error {
 		if err := m.hearEntries(nb, r); err != nil {
 			return fmt.Errorf("directory from %s: %w", peer, err)
 		}
+	case kindAge:
+		m.hearAge(nb, r)
 	case kindHost:
 		nb.host = new(r.Text())
 	default:

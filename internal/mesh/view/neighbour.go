@@ -36,7 +36,8 @@ type neighbour struct {
 	theirs       []version // that hello, until it is answered
 	boots        []byte    // for its next hello; see twins.go
 
-	exchange exchange
+	exchange     exchange
+	age, toldAge Age // its folder's, and this one's; see rollbacks.go
 
 	owedOffer bool
 	behind    bool // it is a leaf, and lacks the held news

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"time"
 
 	"atoll/internal/data/wire"
@@ -10,44 +11,108 @@ import (
 // that it had come further. The state that it lost then counts as another folder, which is unaccounted for.
 // See journal/decisions/snapshots.md.
 
-// ageEvery is the most by which a keeper's advert trails its folder's age. Other adverts give it only as they change.
-const ageEvery = 10 * time.Minute
-
-// An age is for how long a folder has run, in all its runs and as far as its disk surely says.
-type age struct{ atStart, saved time.Duration }
-
-func (a age) append(b []byte) []byte {
-	return wire.AppendInt(wire.AppendInt(b, int64(a.atStart/time.Second)), int64((a.saved-a.atStart)/time.Second))
+// An Age is how far a folder has come, as far as its disk surely says. It never falls.
+type Age struct {
+	Ran     time.Duration // in all its runs, at the last save of its meta file
+	Records uint64        // a copy loses some only after such a save
 }
 
-func readAge(r *wire.Reader) age {
-	atStart := time.Duration(r.Int()) * time.Second
-	return age{atStart, atStart + time.Duration(r.Int())*time.Second}
+func (a Age) compare(b Age) int {
+	return cmp.Or(cmp.Compare(a.Ran.Milliseconds(), b.Ran.Milliseconds()), cmp.Compare(a.Records, b.Records))
 }
 
-// A lastAge is the last that this process has seen of a member's folder.
+func (a Age) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendInt(b, a.Ran.Milliseconds()), a.Records)
+}
+
+func readAge(r *wire.Reader) Age { return Age{time.Duration(r.Int()) * time.Millisecond, r.Uint()} }
+
+// A lastAge is the last that this node has heard of another's folder.
 type lastAge struct {
 	folder, boot uint64
-	saved        time.Duration
+	before       uint64 // the boot before that, whose advert may still turn up
+	Age                 // zero unless the node has told it
 }
 
-// AnnounceAge says how old the folder was when this run started, and by its last save.
-func (m *Mesh) AnnounceAge(atStart, saved time.Duration) {
-	next := &m.own.next
-	next.age = age{atStart.Truncate(time.Second), saved.Truncate(time.Second)}
-	if !next.Cache && m.view != nil && saved-m.view.Self.age.saved >= ageEvery {
-		m.own.changed()
+// AnnounceAge says how old the folder was when this run started.
+func (m *Mesh) AnnounceAge(atStart Age) { m.own.next.age = atStart }
+
+// TellAge sends the folder's present age to the best neighbour of this site, and the best of any other.
+func (m *Mesh) TellAge(age Age) {
+	var best [2]*neighbour
+	for _, nb := range m.neighbours {
+		if !nb.open() || !nb.node.member {
+			continue
+		}
+		witness := &best[0]
+		if nb.node.site != m.self.site {
+			witness = &best[1]
+		}
+		if *witness == nil || compareRanks(nb.node.ram, nb.node.id, (*witness).node.ram, (*witness).node.id) < 0 {
+			*witness = nb
+		}
+	}
+	for _, nb := range best {
+		if nb != nil && nb.toldAge != age {
+			nb.toldAge = age
+			m.send(nb, age.append([]byte{kindAge}))
+		}
+	}
+}
+
+// hearAge may come before the sender is a member.
+func (m *Mesh) hearAge(from *neighbour, r *wire.Reader) {
+	from.age = readAge(r)
+	from.node.keepAge()
+}
+
+func (n *node) keepAge() {
+	if nb := n.neighbour; nb != nil && nb.boot == n.lastAge.boot && nb.age.compare(n.lastAge.Age) > 0 {
+		n.lastAge.Age = nb.age
 	}
 }
 
 // noteAge takes a member's advert.
 func (m *Mesh) noteAge(n *node, a *Advert) {
 	last := n.lastAge
-	n.lastAge = lastAge{a.folder.id, a.Boot, a.age.saved}
-	if a.Boot == last.boot || a.folder.id != last.folder || a.age.atStart >= last.saved {
+	if a.Boot == last.boot || a.Boot == last.before {
 		return
 	}
-	if lost := (folder{id: a.folder.id ^ a.Boot}); m.noteFolder(n, lost) { // every witness gives it the same identity
+	rolledBack := a.folder.id == last.folder && a.age.compare(last.Age) < 0
+	if n.lastAge = (lastAge{folder: a.folder.id, boot: a.Boot, before: last.boot}); a.folder.id == last.folder && !rolledBack {
+		n.lastAge.Age = last.Age
+	}
+	if n.keepAge(); !rolledBack {
+		return
+	}
+	if lost := (folder{id: last.folder ^ last.boot}); m.noteFolder(n, lost) { // every witness of that run gives it the same identity
+		m.log.Warn("a node has started on an earlier state of its folder", "peer", n.id)
 		m.spreadEntries(nil, []*node{n})
 	}
+}
+
+// SaveAges gives those that this node has been told, for ResumeAges.
+func (m *Mesh) SaveAges() (data []byte) {
+	m.hasLastAges = false
+	for _, n := range m.met {
+		if last := n.lastAge; last.Age != (Age{}) {
+			data = last.append(wire.AppendFixed(wire.AppendFixed(wire.AppendFixed(wire.AppendBytes(data, n.id), last.folder), last.boot), last.before))
+		}
+	}
+	return data
+}
+
+// HasLastAges reports whether a node has left the view since SaveAges, having told its age.
+func (m *Mesh) HasLastAges() bool { return m.hasLastAges }
+
+// ResumeAges must come before any message.
+func (m *Mesh) ResumeAges(data []byte) error {
+	r := wire.NewReader(data)
+	for r.Len() > 0 {
+		n, last := m.find(r.Bytes()), lastAge{r.Fixed(), r.Fixed(), r.Fixed(), readAge(r)}
+		if n != nil && n != m.self && r.Err() == nil {
+			n.lastAge = last
+		}
+	}
+	return r.Done()
 }

@@ -149,8 +149,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.levels.Message(now, r)
 	case wire.KindSurvey:
 		return n.surveyor.Message(now, r)
-	case wire.KindToHolder:
-		return n.toHolder(now, wire.ReadList(r, (*wire.Reader).Text), r.Rest())
+	case wire.KindToNode:
+		return n.toNode(now, wire.ReadList(r, (*wire.Reader).Text), r.Rest())
 	case wire.KindRoll:
 		return n.roll.OnCall(peer, r)
 	case wire.KindAsk:

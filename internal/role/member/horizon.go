@@ -44,7 +44,7 @@ func readMilestone(r *wire.Reader) (m milestone) {
 
 // ageing is a node's own measure of how old records are.
 type ageing struct {
-	ranBefore  time.Duration     // in earlier runs
+	tellAt     time.Duration     // see view.Mesh.TellAge
 	startedAt  time.Duration     // the boot time at which it would have started, had it never stopped
 	milestones []milestone       // oldest first
 	passed     frontier.Frontier // all of their records; nil after a start

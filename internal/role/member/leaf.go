@@ -13,7 +13,7 @@ func (n *Node) settleRole(now, dueAt time.Duration) {
 		Stopping: n.retiring,
 		Keeps:    n.keeping.inFeed || n.duty != nil || !n.requester.Idle(),
 		Served:   n.elector.Open() && n.front.Remote() && n.sentTo.Whole,
-		Counting: n.barrier.Counting(now) || !n.barrier.Passable(now+fresh.MaxAge/2) || !n.replica.MetaSaved() || len(n.lenders.unmet) > 0,
+		Counting: n.barrier.Counting(now) || !n.barrier.Passable(now+fresh.MaxAge/2) || !n.replica.MetaSaved() || len(n.lenders.unmet) > 0 || n.deposits.press(),
 		Outmost:  n.view.Self.Leaf,
 	}, dueAt)
 }

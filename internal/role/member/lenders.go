@@ -34,7 +34,7 @@ func (n *Node) lent(lender string, offsite bool) bool {
 		return len(outposts) == 0 || offsite && slices.Equal(outposts, n.offsite.awaited)
 	}
 	named := slices.Contains(l.saved.lenders, lender) && holds(l.saved.outposts) && holds(l.saving.outposts)
-	return named && (n.epochSaved() || n.elector.Following().Epoch.None()) || n.witnessed()
+	return named && (n.epochSaved() || n.elector.Following().Epoch.None()) || n.witnessed() || n.fallsBackOn(lender)
 }
 
 // leadsSaved is Front.LeadsSaved.
@@ -130,6 +130,10 @@ func (n *Node) hasMet(l loans) bool {
 // hasForgotten reports whether none of those whom the node must meet is expected back.
 func (n *Node) hasForgotten(l loans) bool {
 	known := n.mesh.Known()
+	if len(l.leaders) == 0 { // it needs each lender that is left
+		left := slices.DeleteFunc(slices.Clone(l.lenders), func(id string) bool { return !slices.Contains(known, id) })
+		return n.view.Absent == 0 || len(left) == 0 || n.hasMet(loans{lenders: left})
+	}
 	return n.view.Absent == 0 || !slices.ContainsFunc(l.leaders, func(id string) bool { return id == "" || slices.Contains(known, id) })
 }
 
@@ -137,6 +141,9 @@ func (n *Node) stepLenders(now time.Duration) {
 	l := &n.lenders
 	for _, leaders := range n.barrier.TakeReminded() {
 		l.unmet = withLoans(l.unmet, loans{leaders: leaders})
+		if lenders := n.fallbacks.inherited; len(lenders) > 0 {
+			l.unmet = withLoans(l.unmet, loans{lenders: lenders})
+		}
 	}
 	l.unmet = slices.DeleteFunc(l.unmet, n.hasMet)
 	if len(l.unmet) > 0 && n.settledAt(now) {
@@ -144,6 +151,7 @@ func (n *Node) stepLenders(now time.Duration) {
 	}
 	n.front.SetUnmet(now, l.startedAt, len(l.unmet) > 0)
 	n.noteUnsaved(now)
+	n.noteHearers(now)
 	peer, err := n.front.ShowWithheld(now)
 	n.closeIfUnreadable(now, peer, err)
 }

@@ -27,7 +27,6 @@ func (n *Node) warnOfLongTurn() {
 
 // accepted comes before b is synced, so a warning leaves before b is shown.
 func (n *Node) accepted(b record.Batch) {
-	n.noteOffsite(b.Range)
 	if b.Range.Len() >= longBatch {
 		n.warnOfLongTurn()
 	}

@@ -18,6 +18,7 @@ import (
 	"atoll/internal/data/wire"
 	"atoll/internal/island/election"
 	"atoll/internal/island/fresh"
+	"atoll/internal/island/stock"
 	"atoll/internal/mesh/view"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/disk"
@@ -46,6 +47,7 @@ type meta struct {
 	lead      savedLead
 	settings  []fresh.Reading // see droppedClock
 	peers     []byte
+	ages      []byte // of other folders
 	level     level.Saved
 	users     *users.Table      // may be nil
 	debt      frontier.Frontier // what has been due, and has yet to come
@@ -56,8 +58,12 @@ type meta struct {
 	returns   []byte            // see encodeReturns
 	lost      frontier.Frontier // see fresh.Barrier.Lost
 
-	handedOn frontier.Frontier // see present.Position
-	unmet    []string          // see reclaim.Contacts
+	bystanders []stock.Bystander
+	handedOn   frontier.Frontier // see present.Position
+	unmet      []string          // see reclaim.Contacts
+
+	neverAgreed bool // see wallWatch
+	fallback    fallback
 
 	ran        time.Duration // in all its runs
 	milestones []milestone
@@ -77,21 +83,10 @@ func (m meta) encode() []byte {
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
 	b = cmp.Or(m.users, new(users.Table)).Append(wire.AppendBytes(b, []byte(m.level)))
-	stocks := len(m.handedOn)+len(m.unmet) > 0
-	clocks := m.lead.lostTo != 0 || len(m.settings) > 0 || stocks
-	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 || clocks {
-		b = m.upgrade.Append(b)
-	}
-	if clocks {
-		b = wire.AppendList(m.lead.append(b), m.settings, fresh.Reading.Append)
-	}
-	if stocks {
-		b = m.handedOn.Append(b)
-	}
-	if len(m.unmet) > 0 {
-		b = wire.AppendTexts(append(b, noOldLists...), m.unmet)
-	}
-	return b
+	b = m.upgrade.Append(wire.AppendBytes(b, m.peers))
+	b = m.handedOn.Append(wire.AppendList(m.lead.append(b), m.settings, fresh.Reading.Append))
+	b = m.fallback.append(wire.AppendBool(wire.AppendTexts(append(b, noOldLists...), m.unmet), m.neverAgreed))
+	return wire.AppendBytes(wire.AppendList(b, m.bystanders, stock.Bystander.Append), m.ages)
 }
 
 func parseMeta(data []byte) (meta, error) {
@@ -151,7 +146,9 @@ func parseMeta(data []byte) (meta, error) {
 	if version > 7 && r.Len() > 0 {
 		m.handedOn = frontier.Read(r)
 		if rest, ok := bytes.CutPrefix(r.Rest(), []byte(noOldLists)); ok {
-			m.unmet = wire.NewReader(rest).Texts()
+			r = wire.NewReader(rest)
+			m.unmet, m.neverAgreed, m.fallback = r.Texts(), r.Bool(), readFallback(r)
+			m.bystanders, m.ages = wire.ReadList(r, stock.ReadBystander), r.Bytes()
 		}
 	}
 	if err := r.Done(); err != nil {
@@ -190,8 +187,9 @@ func (n *Node) resumeClock(now time.Duration) {
 	n.clock = fresh.NewClock(now, n.meta.clock, n.env.Wall)
 	n.clock.Resume(now, n.meta.clock, n.env.Boot)
 	n.expiry.droppedClock = droppedClock{resumed: n.meta.lead, settings: n.meta.clock.AddTo(n.meta.settings)}
+	n.wallWatch.neverAgreed = n.meta.neverAgreed || n.meta.clock.Time == 0
 	n.meta.noteUpgrade(n.replica)
-	n.ageing = ageing{startedAt: now - n.meta.ran, ranBefore: n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
+	n.ageing = ageing{startedAt: now - n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
 }
 
 // notePlace counts a move, which tells a copied folder from its original. The next save keeps it.
@@ -207,7 +205,16 @@ func (n *Node) notePlace() {
 		m.addresses = here
 	}
 	n.mesh.SetMoves(n.meta.moves)
-	n.mesh.AnnounceAge(n.meta.ran, n.meta.ran)
+	age := n.folderAge()
+	if n.replica.Damaged() { // it knows that it has lost records, and answers for none
+		age.Records = math.MaxUint64
+	}
+	n.mesh.AnnounceAge(age)
+}
+
+// folderAge is true of the disk while MetaSaved holds.
+func (n *Node) folderAge() view.Age {
+	return view.Age{Ran: n.meta.ran, Records: uint64(n.replica.Held().Len())}
 }
 
 // MeshID marks the folders of a secret's mesh. A change of secret keeps it.
@@ -231,8 +238,9 @@ func FoundAs(release level.Release, fs disk.FS, id string, meshSecret []byte) er
 
 // saveMeta saves a new standing, epoch or clock at once, as it does a host's or standby's new peers, and the rest now and then.
 func (n *Node) saveMeta(now time.Duration) {
-	if n.replica.MetaSaved() {
-		n.mesh.AnnounceAge(n.ageing.ranBefore, n.meta.ran)
+	if now >= n.ageing.tellAt && n.replica.MetaSaved() {
+		n.ageing.tellAt = now + saveGap
+		n.mesh.TellAge(n.folderAge())
 	}
 	m := n.meta
 	m.Record = n.savedStanding()
@@ -245,7 +253,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	m.discarded, changed = n.discarded, changed || !slices.Equal(n.discarded, n.meta.discarded)
 	m.lost, changed = n.barrier.Lost(), changed || !slices.Equal(n.barrier.Lost(), n.meta.lost)
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
-	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
+	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0 || n.deposits.press()) && n.mesh.PeerChanges() != n.peerChanges
 	changed = changed || n.levels.presses() || n.hasNewLender()
 	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
 	changed = changed || !slices.Equal(n.contacts.Unmet(), n.meta.unmet)
@@ -254,11 +262,12 @@ func (n *Node) saveMeta(now time.Duration) {
 	}
 	n.metaCheckAt = now + saveGap
 	n.watchWall(now)
+	m.neverAgreed = n.wallWatch.neverAgreed
 	// A guess is never saved, or a wrong wall clock would pass for the mesh's time at the next start.
 	if n.clock.Running() {
 		m.clock = fresh.Saved{Reading: n.clock.Estimate(now), WallError: n.clock.WallError(now), Boot: n.env.Boot, At: now}
 	}
-	m.ran = now - n.ageing.startedAt
+	m.ran = max(m.ran, now-n.ageing.startedAt)
 	// A cache's debt grows with every write. It matters if the cache starts among other keepers, which takes
 	// an absent node. It is then saved before it falls due, so that a crash forgets none of it.
 	debt, ahead := n.barrier.Due(), !m.Joined && n.view.Absent > 0
@@ -273,10 +282,15 @@ func (n *Node) saveMeta(now time.Duration) {
 	m.settings = n.expiry.droppedClock.settings
 	changed = changed || (m.Joined || ahead) && !slices.Equal(m.debt, n.meta.debt) ||
 		!slices.Equal(m.bequest.Records, n.meta.bequest.Records) || !slices.Equal(m.returns, n.meta.returns)
-	changed = changed || n.levels.Changes() != n.levels.saved || m.lead.lostTo != n.meta.lead.lostTo
-	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
+	if n.holder.InUse() {
+		m.bystanders, changed = n.holder.Bystanders, changed || !slices.Equal(n.holder.Bystanders, n.meta.bystanders)
+	}
+	m.fallback = n.nextFallback(now)
+	changed = changed || !m.fallback.equal(n.meta.fallback) || n.levels.Changes() != n.levels.saved || m.lead.lostTo != n.meta.lead.lostTo
+	if changed || n.mesh.HasLastAges() || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
 		m.milestones = slices.Clone(n.ageing.milestones)
 		m.peers, n.peerChanges = n.mesh.SavePeers()
+		m.ages = n.mesh.SaveAges()
 		m.level, n.levels.saved = n.levels.Save()
 		unmet := n.meta.unmet
 		if len(n.contacts.Unmet()) > 0 {

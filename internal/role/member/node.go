@@ -116,6 +116,7 @@ type Node struct {
 	surveyor   survey.Surveyor
 	reclaimer  *reclaim.Reclaimer // nil unless it is a host
 	holder     stock.Holder
+	deposits   deposits
 	markedFor  *stock.Host // see hasMarkedStandby
 	marking    bool
 	hostLog    hostLog
@@ -164,6 +165,7 @@ type Node struct {
 	newcomers   newcomers
 	returns     returns
 	lenders     lenders
+	fallbacks   fallbacks
 	offsite     offsite
 	timekeeping
 
@@ -213,7 +215,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := n.wireLevel(now); err != nil {
+	if err := cmp.Or(n.mesh.ResumeAges(n.meta.ages), n.wireLevel(now)); err != nil {
 		return nil, err
 	}
 	n.resumeContacts()
@@ -240,7 +242,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 func (n *Node) wireDataPath(now time.Duration) {
 	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp, Lacks: n.lacks})
 	n.requester.Floors.Own = n.writer
-	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
+	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.isAwaited, CanWait: n.lease.Ample,
 		Owed: n.readsWaitFor, Synced: n.standbyHas, Above: n.comesFromAbove})
 	n.wireCredit()
 	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree,
@@ -256,7 +258,8 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.front.Lent, n.front.LeadsSaved, n.front.Bequeathed, n.lenders.startedAt = n.lent, n.leadsSaved, n.bequeathed, now
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
-	n.holder = stock.Holder{Node: n.cfg.ID, Boot: n.boot, SendUp: n.sendUp, HasStock: func() bool { return n.replica.Store().HasStock() }}
+	n.holder = stock.Holder{Node: n.cfg.ID, Boot: n.boot, SendUp: n.sendUp, Directory: n.mesh, HasStock: func() bool { return n.replica.Store().HasStock() }}
+	n.holder.Resume(n.meta.bystanders)
 	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}
 	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role, StartedAt: now}, inFeed: n.whole() || n.cfg.Role == cache.RoleKeeper}
 }
@@ -314,6 +317,7 @@ func (n *Node) applied(now time.Duration, b record.Batch) {
 	if h, ok := n.duty.(*order.Host); ok {
 		h.Applied(b)
 	}
+	n.noteOffsite(b.Range)
 	b = n.markLate(b)
 	n.feed.Publish(now, b)
 	n.desk.Applied(now, b)

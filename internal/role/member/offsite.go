@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/link"
@@ -13,7 +14,7 @@ import (
 )
 
 // A keeper of the host's site holds each OK until another site has the write; see order/offsite.go.
-// The nearest keepers of two other sites, the outposts, tell the host what they get, and it tells its site.
+// The nearest keepers of two other sites, the outposts, tell the host what they have synced, and it tells its site.
 
 const (
 	// outposts is two, so that the loss of one site holds up no write.
@@ -35,7 +36,7 @@ type offsite struct {
 func (n *Node) placeOffsite(tree *view.Tree, host *view.Advert, path []string) {
 	var far []*view.Advert
 	for _, m := range n.view.Whole {
-		if m.Site != host.Site && m.Standing == view.Ready && m.DiskOK && !m.Cache && !n.behindThinLink(tree, m.ID) {
+		if m.Site != host.Site && m.Standing == view.Ready && m.DiskOK && !m.Slow() && !m.Cache && !n.behindThinLink(tree, m.ID) {
 			far = append(far, m)
 		}
 	}
@@ -70,7 +71,10 @@ func (n *Node) behindThinLink(tree *view.Tree, id string) bool {
 	return false
 }
 
-// noteOffsite takes each batch that comes to this node.
+// isAwaited reports whether an OK may be waiting for this node to sync b.
+func (n *Node) isAwaited(b record.Batch) bool { return n.offsite.outpost || n.requester.Expects(b) }
+
+// noteOffsite takes each batch that this node has synced.
 func (n *Node) noteOffsite(batch frontier.Range) {
 	if n.offsite.outpost {
 		n.offsite.news = n.offsite.news.Add(batch)
@@ -97,7 +101,7 @@ func (n *Node) stepOffsite(now time.Duration) {
 	}
 	if now-max(o.newsAt, n.followedAt) < fresh.MaxAge && now-o.toldAt >= offsiteRepeat {
 		if records, o.toldAt = o.has, now; o.outpost {
-			records = n.replica.Accepted()
+			records = n.replica.Held()
 		}
 	}
 	if len(records) == 0 {

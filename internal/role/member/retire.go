@@ -27,6 +27,7 @@ func (n *Node) Retire(now time.Duration) {
 func (n *Node) Drained(now time.Duration) {
 	if n.role.Stir(); n.elector.Partial() == nil { // see bequest
 		n.front.Stop()
+		n.fallbacks.stopped = true
 		n.metaCheckAt, n.returns.savedAt = now, now-fresh.MaxAge
 		n.saveMeta(now)
 	}

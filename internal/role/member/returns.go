@@ -87,6 +87,7 @@ func (n *Node) resumeReturns() {
 	})
 	n.front.ReadLeads(r)
 	n.lenders.unmet = wire.ReadList(r, readLoans)
+	n.resumeFallback()
 	n.lease.ResumeGaps(n.barrier, n.replica.Held(), frontier.Read(r))
 	n.front.ResumeRows(r)
 	n.inheritDamage()

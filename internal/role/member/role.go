@@ -113,6 +113,7 @@ func (n *Node) leave(now time.Duration) {
 	k.inFeed = n.feed.HasChildren()
 	n.replica.Bypass(k.inFeed)
 	m := n.meta
+	m.ran += time.Millisecond // so that the folder's age rises, though its records go
 	if m.Joined = false; n.replica.Store().HasStock() && n.view.Absent > 0 {
 		m.handedOn = m.handedOn.Union(member{n}.Position())
 	}

@@ -20,6 +20,8 @@ func (n *Node) stepStock(now time.Duration) (next time.Duration) {
 	if n.holder.HasCandidates() && n.view.Absent == 0 && n.whole() && n.hasMerged() && !n.holder.HasStock() {
 		n.holder.SeeNoStock()
 	}
+	n.answerDeposits()
+	n.holder.Strike(n.deposit(now, &n.deposits.strikes, n.holder.RaiseLeaving, func(id string) bool { return !n.holder.Lists(id) }))
 	if n.elector.Open() {
 		n.holder.Settle(now, n.view.Absent)
 	}
@@ -63,20 +65,24 @@ func (n *Node) fromHolder(kind byte, r *wire.Reader) error {
 	}
 }
 
-// toHolder passes on a message from the host. hops lists the nodes that it has yet to reach, the last first.
-func (n *Node) toHolder(now time.Duration, hops []string, msg []byte) error {
+// toNode passes on a message for one member. hops lists the nodes that it has yet to reach, the last first.
+func (n *Node) toNode(now time.Duration, hops []string, msg []byte) error {
 	switch last := len(hops) - 1; {
 	case len(msg) == 0:
 		return wire.ErrMalformed
 	case last >= 0:
 		if _, linked := n.links.Peer(hops[last]); linked && n.links.Queued(hops[last], link.Write) < maxUpBytes {
-			head := wire.AppendList([]byte{wire.KindToHolder}, hops[:last], func(id string, b []byte) []byte { return wire.AppendBytes(b, id) })
+			head := wire.AppendList([]byte{wire.KindToNode}, hops[:last], func(id string, b []byte) []byte { return wire.AppendBytes(b, id) })
 			n.links.Send(hops[last], link.Write, append(head, msg...))
 		}
 	case msg[0] == wire.KindShareAsk:
 		return n.holder.OnAsk(now, wire.NewReader(msg[1:]))
 	case msg[0] == wire.KindSettled:
 		return n.holder.OnSettled(wire.NewReader(msg[1:]))
+	case msg[0] == wire.KindDeposit:
+		return n.onDeposit(wire.NewReader(msg[1:]))
+	case msg[0] == wire.KindDeposited:
+		return n.onDeposited(wire.NewReader(msg[1:]))
 	}
 	return nil
 }
@@ -95,6 +101,7 @@ func (s stocking) State(key []byte) record.State { return s.host.Latest(key) }
 func (s stocking) Wake(key []byte)               { s.host.Granted(key) }
 func (s stocking) CallRoll()                     { s.n.roll.CallOnce() }
 func (s stocking) NextRound() uint64             { return s.n.roll.NextRound() }
+func (s stocking) Strikes(node string) uint64    { return s.n.mesh.Strikes(node) }
 func (s stocking) Retired(node string) bool      { return s.n.mesh.Retired(node) }
 
 func (s stocking) AllAnswered(round uint64, excused []string) bool {
@@ -108,15 +115,18 @@ func (s stocking) Accounted(excused []string) bool {
 	}))
 }
 
-func (s stocking) Send(node string, msg []byte) {
+func (s stocking) Send(node string, msg []byte) { s.n.sendTo(node, msg) }
+
+// sendTo sends a message to a member. It may be lost.
+func (n *Node) sendTo(node string, msg []byte) {
 	var hops []string
-	for tree := s.n.view.Tree(s.n.cfg.ID); node != s.n.cfg.ID; node = tree.Parent(node) {
+	for tree := n.view.Tree(n.cfg.ID); node != n.cfg.ID; node = tree.Parent(node) {
 		if node == "" {
 			return
 		}
 		hops = append(hops, node)
 	}
-	if err := s.n.toHolder(s.n.steppedAt, hops, msg); err != nil {
-		s.n.env.Log.Error("this node could not read its own message", "kind", msg[0], "err", err)
+	if err := n.toNode(n.steppedAt, hops, msg); err != nil {
+		n.env.Log.Error("this node could not read its own message", "kind", msg[0], "err", err)
 	}
 }

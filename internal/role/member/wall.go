@@ -17,34 +17,36 @@ const (
 
 // wallWatch is what a node has told the others of its wall clock.
 type wallWatch struct {
-	error      int64 // in milliseconds ahead of the mesh clock; 0 while it is about right
-	since      time.Duration
-	compared   bool       // with a running mesh clock
-	passedOver bool       // it has been ahead since the founding, which took a slower one
-	counted    *view.View // in which it last counted those that agree
+	error int64 // in milliseconds ahead of the mesh clock; 0 while it is about right
+	since time.Duration
+	// neverAgreed says that the wall clock has differed from the mesh clock ever since the folder was new.
+	neverAgreed bool
+	counted     *view.View // in which it last counted those that agree
 }
 
-func (w *wallWatch) hasNews(v *view.View) bool { return w.passedOver && v != w.counted }
+func (w *wallWatch) hasNews(v *view.View) bool {
+	return w.neverAgreed && w.error != 0 && v != w.counted
+}
 
 func nearby(a, b int64, within time.Duration) bool { return max(a-b, b-a) <= within.Milliseconds() }
 
 // watchWall advertises a wrong wall clock. But the mesh clock may be the wrong one: after
 // a founding with unset clocks, months in storage or years of drift. So a host corrects it
 // once most wall clocks have long agreed, at a moment when no other island can exist.
-// Two founders cannot tell whose clock is right. So the one that was passed over need not wait, once most agree with it.
+// The wait is for clocks that have jumped. One that has never agreed would have counted at the founding, so it need not wait.
 func (n *Node) watchWall(now time.Duration) {
 	w, wallError := &n.wallWatch, n.clock.WallError(now)
 	if nearby(wallError, 0, wallTolerance) {
 		wallError = 0
 	}
 	if !nearby(wallError, w.error, wallTolerance/2) {
-		w.error, w.since, w.passedOver = wallError, now, wallError > 0 && !w.compared && n.clock.JustFounded(now)
+		w.error, w.since = wallError, now
 		n.mesh.AnnounceClockError(w.error / 1000)
 	}
-	w.counted, w.compared = n.view, n.clock.Running()
+	w.counted, w.neverAgreed = n.view, w.neverAgreed && !(n.clock.Running() && w.error == 0)
 	_, hosting := n.duty.(*order.Host)
 	patient := hosting && !n.duty.Sealed() && now-w.since >= wallPatience
-	if w.error == 0 || !patient && !(w.passedOver && n.elector.Open()) {
+	if w.error == 0 || !patient && !(w.neverAgreed && n.clock.Running() && n.elector.Open()) {
 		return
 	}
 	agreeing := 0

@@ -53,3 +53,24 @@ The restore has the stamp of the last increment, so it beats no later write of a
 **A wrong guess.** The journal said that a test with a confirmed write left the same disks as the crash, so that both needed one answer. They differ: there the standby has noted the commit, so the write comes by a merge and still wins. Only a crash within its 20 ms leaves the same disks.
 
 **Cost.** None without a late tail. With one, the host waits for one commit.
+
+## What crashed keepers had shown
+
+If the host had synced too, the write was no tail. It came back by a merge, and 100 beat 41 in a mesh that never split. So it did after a power cut of the host's site. No disk says whether the `OK` had left. But if it had, one of two confirmed writes goes to the history anyway, so 41 is right in both runs.
+
+| Option | Verdict |
+|---|---|
+| Put a log's last batches back in the tail at each start | A keeper would no longer hold all that it had shown, on which freshness rests. On paper |
+| Restore the counts after the merge | 100 would show for a second, and a busy counter would build on it |
+| Have the island's increments void the lost epoch's last writes | It changes the join, and costs bytes in every split |
+| **The returning keeper offers those batches as a late tail, before it hands anything on** | Chosen (`role/member/last_writes.go`) |
+
+A write of a real split must still win. So a keeper's disk lists the keepers in its view, those that have left it, and what it held when the last one came. It offers only later records, and only to an island that has none of those that left.
+
+**What failed.** Two keepers that returned together each waited for the other's parcel. They now hold parcels back only until the host has the batches. And a proof's records name the host's whole log, so they cannot say when a restore has come. The copy's own proof of freshness does.
+
+**Test.** `TestWhatOnlyCrashedKeepersHadSavedUndoesNoLaterWrite` reads on every node throughout.
+
+**Cost.** A keeper saves `meta` when another leaves its view. After a start it keeps its log's last 4 MiB until the first proof. A host that needs its copy gets that up to a grace later. A confirmed `SET` loses to later increments if its side crashes before it has saved word of the split.
+
+**Left.** The rule of merges still holds if the returning keepers first open an epoch of their own, or if the other host has restarted too. So it does if they have over 4 MiB that the host lacks, or a checkpoint has taken those batches out of the logs.

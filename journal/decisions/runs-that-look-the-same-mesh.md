@@ -68,7 +68,7 @@ The test is `TestOpenANewPathThatOnlyAFirewallSetsApartIsFoundLate`. We choose t
 
 The others go on, and confirm `INCR n` as 41. Both leaders return, with the same disks in both runs. In run 2 the write is a confirmed `SET` on one side of a split, which beats the other side's increments. In run 1 that gives 41 and then 100 for a write that nobody was told of. The same holds if a standby's tail has been taken over and shown by another island.
 
-We keep the rule of merges, and 41 is in the history. A write that the host had not synced [is no longer such a case](late-tails.md#a-late-tail-that-would-win).
+We first kept the rule of merges. But 41 is a right answer in both runs, and [now wins](late-tails.md#what-crashed-keepers-had-shown). If another island has shown 100 first, the two were split, and the rule of merges holds.
 
 ## A snapshot from after the last contact
 

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,6 +120,53 @@ func TestWhatTheLeadersCrashedWithUndoesNoLaterWrite(t *testing.T) {
 	}
 }
 
+// All the keepers that have the write have shown it, and crash before it is confirmed.
+func TestWhatOnlyCrashedKeepersHadSavedUndoesNoLaterWrite(t *testing.T) {
+	for _, order := range [][]string{{"a-0", "a-1"}, {"a-1", "a-0"}, {"a-2", "a-1", "a-0"}} {
+		for _, gap := range []time.Duration{0, 4 * time.Second} {
+			t.Run(fmt.Sprint(order, gap), func(t *testing.T) {
+				onSeeds(t, calmSites, idle(), func(b bench) {
+					b.Run(6 * time.Second)
+					b.set("a-0", "n", "40")
+					b.Run(time.Second)
+					b.Do("{do: split, sides: [[" + strings.Join(order, ", ") + "], [rest]]}")
+					set := b.send("a-0", record.Op{Key: []byte("n"), Value: []byte("100"), Cond: record.IfEqual, Match: []byte("40")})
+					if b.Run(60 * ms); set.Epoch != "" || fmt.Sprint(b.values(b.Machine("a-1"), "n")) != "[100]" {
+						b.t.Fatalf("the write is %+v", set.Outcome)
+					}
+					for _, node := range order {
+						b.Kill(b.Machine(node), true)
+					}
+					b.Do("{do: heal}")
+					b.Run(4 * time.Second)
+					b.save("b-1", addOne)
+					b.Run(time.Second)
+					for _, node := range order {
+						b.Start(b.Machine(node), scenario.DiskKept)
+						b.allServeOnly("n", "41", gap)
+					}
+					b.allServeOnly("n", "41", 4*time.Second)
+					b.save("a-0", addOne)
+					b.awaitValues("n", "42", "100")
+				})
+			})
+		}
+	}
+}
+
+func (b bench) allServeOnly(key, value string, d time.Duration) {
+	b.t.Helper()
+	for end := b.now + d; b.now < end; b.Run(5 * ms) {
+		for _, m := range slices.DeleteFunc(slices.Clone(b.machines), func(m *Machine) bool { return !m.Running() }) {
+			b.readNow(m, key, func(got string) {
+				if got != value && b.now < end {
+					b.t.Fatalf("%s serves %s for %s, not %s", m.ID, got, key, value)
+				}
+			})
+		}
+	}
+}
+
 // The tail has a field's recount, a delete of a counter with a deadline, and a key that nobody has written since.
 func TestALateTailUndoesNoCountOfAnyKindAndKeepsItsOtherWrites(t *testing.T) {
 	t.Parallel()
@@ -145,7 +194,7 @@ func TestALateTailUndoesNoCountOfAnyKindAndKeepsItsOtherWrites(t *testing.T) {
 	})
 }
 
-// The standby has noted that the write was saved, so it is that of a split.
+// The standby has noted that the write was saved, and that the others had left. So it is that of a split.
 func TestWhatTheLeadersSavedOutlastsAnOldCopyOfTheHostsDisk(t *testing.T) {
 	t.Parallel()
 	unjudged(t, calmSites, idle(), func(b bench) {

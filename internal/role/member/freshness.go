@@ -27,7 +27,7 @@ func (n *Node) stepFreshness(now time.Duration) {
 	}
 	n.lease.Heard(heard)
 	// A proof from a host with a partial copy says nothing about a whole one.
-	if n.keeping.inFeed && !(n.whole() && n.elector.Following().Partial != nil) {
+	if n.keeping.inFeed && !n.withholdsCopy() && !(n.whole() && n.elector.Following().Partial != nil) {
 		n.lease.Step(now, n.barrier, fresh.Copy{Held: n.replica.Held(), Whole: n.whole(), DiskOK: n.replica.Healthy(), Lists: n.scout.Lists()})
 	} else {
 		n.lease.Void()

@@ -42,6 +42,7 @@ func (n handler) LinkDown(now time.Duration, peer string) {
 	n.relay.LinkDown(peer)
 	n.health.LinkDown(peer)
 	n.newcomers.linkDown(peer)
+	n.lastWrites.linkDown(peer)
 	n.front.LinkDown(now, peer)
 	n.desk.LinkDown(peer)
 	if n.duty != nil && n.duty.Partner() == peer {
@@ -106,7 +107,7 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		n.users.Greeted(peer)
 		return n.mesh.Message(now, peer, msg)
 	}
-	if n.delay(peer, msg) {
+	if n.delay(peer, msg) || n.lastWrites.holdsAsk(peer, msg) {
 		return nil
 	}
 	switch kind {

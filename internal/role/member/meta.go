@@ -63,6 +63,7 @@ type meta struct {
 	unmet      []string          // see reclaim.Contacts
 
 	neverAgreed bool // see wallWatch
+	company     company
 	fallback    fallback
 
 	ran        time.Duration // in all its runs
@@ -86,7 +87,7 @@ func (m meta) encode() []byte {
 	b = m.upgrade.Append(wire.AppendBytes(b, m.peers))
 	b = m.handedOn.Append(wire.AppendList(m.lead.append(b), m.settings, fresh.Reading.Append))
 	b = m.fallback.append(wire.AppendBool(wire.AppendTexts(append(b, noOldLists...), m.unmet), m.neverAgreed))
-	return wire.AppendBytes(wire.AppendList(b, m.bystanders, stock.Bystander.Append), m.ages)
+	return m.company.append(wire.AppendBytes(wire.AppendList(b, m.bystanders, stock.Bystander.Append), m.ages))
 }
 
 func parseMeta(data []byte) (meta, error) {
@@ -148,7 +149,7 @@ func parseMeta(data []byte) (meta, error) {
 		if rest, ok := bytes.CutPrefix(r.Rest(), []byte(noOldLists)); ok {
 			r = wire.NewReader(rest)
 			m.unmet, m.neverAgreed, m.fallback = r.Texts(), r.Bool(), readFallback(r)
-			m.bystanders, m.ages = wire.ReadList(r, stock.ReadBystander), r.Bytes()
+			m.bystanders, m.ages, m.company = wire.ReadList(r, stock.ReadBystander), r.Bytes(), readCompany(r)
 		}
 	}
 	if err := r.Done(); err != nil {
@@ -254,7 +255,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	m.lost, changed = n.barrier.Lost(), changed || !slices.Equal(n.barrier.Lost(), n.meta.lost)
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
 	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0 || n.deposits.press()) && n.mesh.PeerChanges() != n.peerChanges
-	changed = changed || n.levels.presses() || n.hasNewLender()
+	changed = changed || n.hasLostCompany() || n.levels.presses() || n.hasNewLender()
 	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
 	changed = changed || !slices.Equal(n.contacts.Unmet(), n.meta.unmet)
 	if !changed && now < n.metaCheckAt && !n.wallWatch.hasNews(n.view) {
@@ -285,7 +286,8 @@ func (n *Node) saveMeta(now time.Duration) {
 	if n.holder.InUse() {
 		m.bystanders, changed = n.holder.Bystanders, changed || !slices.Equal(n.holder.Bystanders, n.meta.bystanders)
 	}
-	m.fallback = n.nextFallback(now)
+	m.fallback, m.company = n.nextFallback(now), n.nextCompany()
+	changed = changed || !m.company.equal(n.meta.company)
 	changed = changed || !m.fallback.equal(n.meta.fallback) || n.levels.Changes() != n.levels.saved || m.lead.lostTo != n.meta.lead.lostTo
 	if changed || n.mesh.HasLastAges() || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
 		m.milestones = slices.Clone(n.ageing.milestones)

@@ -126,14 +126,15 @@ type Node struct {
 	contacts   contacts
 	refusal    linkRefusal // the last of a link
 
-	duty      duty // nil unless host or standby of the followed epoch
-	view      *view.View
-	epochText string // the followed epoch, for Status
-	route     route
-	unrouted  unrouted
-	tailOffer order.TailOffer
-	tailAt    time.Duration     // when to look at the tail next
-	unsettled frontier.Frontier // of the epochs that it has hosted; see markLate
+	duty       duty // nil unless host or standby of the followed epoch
+	view       *view.View
+	epochText  string // the followed epoch, for Status
+	route      route
+	unrouted   unrouted
+	lastWrites lastWrites
+	tailOffer  order.TailOffer
+	tailAt     time.Duration     // when to look at the tail next
+	unsettled  frontier.Frontier // of the epochs that it has hosted; see markLate
 	discards
 	recovery
 
@@ -200,6 +201,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	record.Joined = record.Joined && !n.replica.Damaged()
 	n.standing = election.NewStanding(record)
 	n.resumeClock(now)
+	n.resumeLastWrites()
 	n.replica.Store().Review(n.replica.Seen(), true)
 
 	n.boot = n.rand.Uint64()

@@ -34,6 +34,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.measureWriteTrip()
 	n.stepRole(now)
 	n.stepStandstill(now)
+	n.stepLastWrites(now)
 	n.stepFreshness(now)
 	n.stepReturns(now)
 	n.stepLenders(now)
@@ -241,6 +242,6 @@ func (n *Node) offerTail(now time.Duration) {
 	if n.tailAt = now + tailEvery; n.requester.Credit.Queued() {
 		n.tailOffer.Postpone(now)
 	}
-	n.tailOffer.Step(now, n.elector.Following().Epoch.Tag(), n.replica.Tail(), n.barrier.HostHolds(), n.feed.Upstream(),
+	n.tailOffer.Step(now, n.elector.Following().Epoch.Tag(), append(n.replica.Tail(), n.lateBatches()...), n.barrier.HostHolds(), n.feed.Upstream(),
 		func(msg []byte) { n.sendUp(now, msg) })
 }

@@ -128,7 +128,7 @@ func (r *Replica) openMeta(files map[disk.Kind][]uint64) (meta disk.MetaFile, lo
 }
 
 func (r *Replica) adopt(p *replay, files map[disk.Kind][]uint64) {
-	r.tail, r.accepted, r.unmarked = p.tail, p.held, true
+	r.tail, r.last, r.accepted, r.unmarked = p.tail, p.last, p.held, true
 	r.store.Store(p.store)
 	r.history = p.history
 	for _, number := range files[disk.History] {

@@ -22,6 +22,7 @@ type replay struct {
 	held, seen frontier.Frontier
 	reminded   frontier.Frontier // see remind
 	tail       tail
+	last       lastBatches
 	history    historyState
 	pile       pile
 	parser     record.Parser
@@ -241,6 +242,7 @@ func (p *replay) readBatch(e disk.Entry) (err error) {
 		p.tail.add(b, p.held)
 		return nil
 	}
+	p.last.add(e.Data)
 	p.beforeBatch()
 	p.store.Join(entries)
 	p.held = p.held.Add(b.Range)

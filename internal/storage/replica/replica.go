@@ -91,6 +91,7 @@ type Replica struct {
 	errands    errands
 	log        logState
 	tail       tail
+	last       lastBatches
 	files      fileState
 	parcels    parcelState
 	schedule   schedule

@@ -38,16 +38,29 @@ Atoll holds it, since a lock must not end early. `TestOpenADeadlineFromAClockTha
 
 ## What does not look the same
 
-"An island was off for an hour, or its clocks are ahead" is not such a pair once the islands meet. If b boots only once, the merge gives the error of every stamp since. Its keepers then restore a plain string or a delete that has lost by it (`data/record/misdated.go`). In these cases they could know the true order as well, and still leave the earlier write as the winner:
+"An island was off for an hour, or its clocks are ahead" is not such a pair once the islands meet. If b boots only once, the merge gives the error of every stamp since. Its keepers then restore a value that has lost by it (`data/record/misdated.go`).
+
+At first that covered only plain strings and deletes, in one run of the keeper, with no node away. These were added:
+
+| Case | How |
+|---|---|
+| A counter | Its total is restored. An absent island's increments of it then go to the history, as they would have under the wrong winner |
+| A member | The same restore runs on its row |
+| A deadline by the wrong clock | It moves by the error. If the later value has expired, the winner is deleted |
+| Every keeper of b has restarted | They save which logs that clock has stamped, and any work that is left |
+| A known node is away | The restore has its value's true time, so it beats no later write there. The pass is made again when such a node returns |
+
+`TestALaterCountMemberOrTimedValueWinsAfterARebootWithWrongClocks` and the three tests after it failed before. Each return of an awaited node costs b's keepers one more scan of their store.
+
+In these cases the nodes could know the true order as well, and still leave the earlier write as the winner:
 
 | Case | Why it is left |
 |---|---|
-| The later value is a counter (`TestOpenALaterCounterLosesToAWrongClock`) | A restore is a `SET`. It would keep an increment that two islands ran, and beat a third island's |
-| A member, a collection, or a value with a pin or with a deadline by the wrong clock | The restore has no form for them |
-| The key has been written since the merge | An app has built on the winner |
-| Every keeper of b has restarted since the write, though its machine stayed up | They do not save which records that clock stamped |
+| The key is written between the merge and the restore | An app has built on the winner, which shows for about a second |
+| The key has a pin, or is a collection on one side and of another type on the other | The restore has no form for them |
+| The winner was stamped ahead, and a third island has a still later write | The restore must rank above that stamp, and does not say its own true time |
+| Two sites had wrong clocks | Each knows only its own error |
 | b booted twice, and its write is stamped after any time at which it can have been made | Only the last guess is corrected |
-| A known node is away | A restore is stamped now, and could beat a later write there |
 
 These remain a known wrong answer. The loser is always in the history, and all nodes agree.
 

@@ -3,10 +3,12 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/test/drill/scenario"
 )
 
 // rebootB leaves site b cut off, with wall clocks that are so far out, after five minutes with no power.
@@ -75,18 +77,107 @@ func TestAValueThatAWrongClockMadeLoseKeepsItsDeadline(t *testing.T) {
 	})
 }
 
-// As a SET, its total would keep an increment that two islands ran, and beat those of a third.
-func TestOpenALaterCounterLosesToAWrongClock(t *testing.T) {
-	unjudged(t, twoPairs, idle(), func(b bench) {
-		b.rebootB(time.Hour)
-		b.set("b-1", "n", "100")
-		b.Run(5 * time.Second)
-		b.set("a-1", "n", "200")
-		b.add("a-1", "n", 1)
+// inBothOrders has site b reboot with clocks that are ahead, and then behind. The later write is the one that those clocks would make lose.
+func inBothOrders(t *testing.T, mesh string, script func(b bench, earlier, later string, between func())) {
+	t.Parallel()
+	for wrong, nodes := range map[time.Duration][2]string{time.Hour: {"b-1", "a-1"}, in1970: {"a-1", "b-1"}} {
+		t.Run(wrong.String(), func(t *testing.T) {
+			t.Parallel()
+			unjudged(t, mesh, idle(), func(b bench) {
+				b.rebootB(wrong)
+				script(b, nodes[0], nodes[1], func() { b.Run(70 * time.Second) })
+			})
+		})
+	}
+}
+
+func TestALaterCountMemberOrTimedValueWinsAfterARebootWithWrongClocks(t *testing.T) {
+	inBothOrders(t, twoPairs, func(b bench, earlier, later string, between func()) {
+		hash := []byte("ward")
+		open, field := record.OpenOp(record.TypeHash, hash, 1), record.AppendRowKey(nil, record.TypeHash, hash, "beds")
+		for _, key := range []string{"n", "lock", "brief"} {
+			b.set(earlier, key, "100")
+		}
+		b.save(earlier, open, record.Op{Key: field, Value: []byte("100")})
+		between()
+		b.set(later, "n", "200")
+		b.add(later, "n", 1)
+		b.save(later, open, record.Op{Key: field, Value: []byte("200")})
+		b.save(later, lasting(plainSet("lock", "200"), time.Minute))
+		b.save(later, lasting(plainSet("brief", "200"), time.Second))
+		b.Run(3 * time.Second)
 		b.Do("{do: heal}")
 		b.Run(6 * time.Second)
-		b.awaitValues("n", "100", "201")
-		b.expectFailure(true, "the earlier value has won")
+		b.awaitValues("n", "201", "100")
+		b.awaitValues(string(field), "200", "100")
+		b.awaitValues("lock", "200", "100")
+		b.awaitValues("brief", "-", "100")
+		if left := b.lifeLeft("a-0", "lock"); left < 48*time.Second || left > 52*time.Second {
+			b.t.Errorf("the lock has %v left", left)
+		}
+	})
+}
+
+func TestTheLaterWriteWinsThoughTheKeepersWithTheWrongClockRestart(t *testing.T) {
+	for _, before := range []time.Duration{5 * time.Second, 0, -700 * ms} { // the heal
+		t.Run(before.String(), func(t *testing.T) {
+			inBothOrders(t, twoPairs, func(b bench, earlier, later string, between func()) {
+				b.set(earlier, "k", "earlier")
+				between()
+				b.set(later, "k", "later")
+				b.After(max(before, 0), func() { b.Do("{do: heal}") })
+				b.Run(max(-before, 0))
+				for _, m := range b.pair("b") {
+					b.Kill(m, false)
+				}
+				b.startAll(scenario.DiskKept, b.pair("b")...)
+				b.Run(12 * time.Second)
+				b.awaitValues("k", "later", "earlier")
+			})
+		})
+	}
+}
+
+// Site c keeps the true time, and stays away while the other two merge.
+func TestTheLaterWriteWinsAfterWrongClocksWhileOthersAreAway(t *testing.T) {
+	mesh := strings.Replace(twoPairs, "links:", `  - {name: c, nodes: 2, ram_gib: [4, 2], lan: {rtt: 4ms, jitter: 2ms, loss: 0.02, mbit: 100}}
+links:
+  - {name: ac, between: [a, c], kind: radio, rtt: 14ms, jitter: 4ms, loss: 0.02, mbit: 30}`, 1)
+	inBothOrders(t, mesh, func(b bench, earlier, later string, between func()) {
+		b.doAndSettle("{do: split, sides: [[a], [b], [c]]}")
+		onlyC := map[string]string{"a-1": "c-1", "b-1": "b-1"}
+		b.set(earlier, "k", "earlier")
+		b.set(onlyC[earlier], "with c", "earlier")
+		between()
+		b.set(later, "k", "later")
+		b.set(onlyC[later], "with c", "later")
+		b.doAndSettle("{do: split, sides: [[a, b], [c]]}")
+		b.wantOn([]string{"a-0", "b-1"}, "k", "later", "earlier")
+		b.doAndSettle("{do: heal}")
+		b.awaitValues("with c", "later", "earlier")
+	})
+}
+
+// The restore is made after that write, but has the time of its value.
+func TestARestoreAfterSlowClocksBeatsNoLaterWriteOfAnAbsentSite(t *testing.T) {
+	unjudged(t, threeSites, idle(), func(b bench) {
+		site := b.machines[3:6]
+		b.doAndSettle("{do: split, sides: [[a], [b], [c]]}")
+		b.killAll(site...)
+		b.Run(2 * time.Minute)
+		for _, m := range site {
+			m.wallOffset = in1970
+		}
+		b.startAll(scenario.DiskKept, site...)
+		b.set("a-1", "k", "first")
+		b.Run(70 * time.Second)
+		b.set("b-1", "k", "second")
+		b.Run(5 * time.Second)
+		b.set("c-1", "k", "third")
+		b.doAndSettle("{do: split, sides: [[a, b], [c]]}")
+		b.wantOn([]string{"a-0"}, "k", "second", "first")
+		b.doAndSettle("{do: heal}")
+		b.awaitValues("k", "third", "second", "first")
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
 )
 
 // A Misdating is what an island learns when a merge drops its clock. Stamps cannot be mended, since states must
@@ -12,48 +13,90 @@ import (
 type Misdating struct {
 	Records frontier.Frontier // that were stamped by the dropped clock
 	Lead    int64             // of that clock; negative if it was behind
-	Now     int64             // by the other clock
-	// Whole says that no island is still away. A restore is stamped now, and could beat a later write of one.
-	Whole bool
+	// SureLead is the part of that which every stamp of those records has.
+	SureLead int64
 }
+
+// Append appends the encoding of m.
+func (m Misdating) Append(b []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(m.Records.Append(b), m.Lead), m.SureLead)
+}
+
+// ReadMisdating is the reverse of Append.
+func ReadMisdating(r *wire.Reader) Misdating { return Misdating{frontier.Read(r), r.Int(), r.Int()} }
 
 // sureBy is more than an uncertain write can be stamped after its session's next, under the default timeout.
 const sureBy = 2000
 
-// trueStamp is that of the base of s, by the other clock.
-func (m *Misdating) trueStamp(s *Sibling) int64 {
+// stampOf is that of the base of s, less a lead if the dropped clock gave it.
+func (m *Misdating) stampOf(s *Sibling, lead int64) int64 {
 	if m.Records.Has(s.base.dot) {
-		return s.base.stamp - m.Lead
+		return s.base.stamp - lead
 	}
 	return s.base.stamp
 }
 
-// Reorder gives the op that restores the latest Set or Del of a key, if that has lost, and nobody has written the key since.
-// It leaves a loser that is a counter or has a deadline by the dropped clock, and any key with a stamp that neither clock explains.
-func (m *Misdating) Reorder(s State, key func() []byte) (_ Op, ok bool) {
+// Reorder gives the op that restores the latest Set or Del of a key or member, with its increments, if that has lost and nobody
+// has written the key since. It leaves a key with a pin, a collection's head, or a stamp that neither clock explains.
+func (m *Misdating) Reorder(s State, key func() []byte, now int64) (_ Op, ok bool) {
+	sure := func(a *Sibling) int64 { return m.stampOf(a, m.SureLead) }
 	if !s.Forked() || slices.ContainsFunc(s.siblings, func(a Sibling) bool {
-		return a.isOpaque() || len(a.life.orNone().pins) > 0 || m.trueStamp(&a) > m.Now
+		return a.isOpaque() || a.base.isStock() || len(a.life.orNone().pins) > 0 || sure(&a) > now
 	}) {
 		return Op{}, false
 	}
-	groups := group(s.siblings)
-	winner := &groups[0]
-	latest := slices.MaxFunc(groups, func(a, b Sibling) int { return cmp.Compare(m.trueStamp(&a), m.trueStamp(&b)) })
-	switch {
-	case m.trueStamp(&latest) <= m.trueStamp(winner)+sureBy, !m.Whole && winner.base.stamp < m.Now, IsRow(key()),
-		len(latest.tallies) > 0, latest.life.isMarked(), latest.life.did(expired), latest.deadline() != 0 && m.Records.Has(latest.Dot):
+	winner := s.winner()
+	latest := slices.MaxFunc(s.siblings, func(a, b Sibling) int { return cmp.Compare(sure(&a), sure(&b)) })
+	if sure(&latest) <= sure(winner)+sureBy || latest.base.compare(&winner.base) >= 0 || isOfStream(key()) {
 		return Op{}, false
 	}
-	op := RestoreIfOp(key(), []byte(s.Version()), []byte(latest.version()))
-	op.Delta = reorders
-	return op, true
+	op := RestoreIfOp(key(), []byte(s.Version()), nil)
+	op.Delta = m.stampOf(&latest, m.Lead)<<restoreBits | reorders
+	for _, g := range group(s.Losing()) {
+		if g.base.id() == latest.base.id() {
+			op.Match = []byte(g.version())
+		}
+	}
+	return op, op.Match != nil || winner.exists() && !IsRow(op.Key) // a member that has expired leaves its rival to show
 }
 
-// keepDeadline gives next, which has restored a loser of s, the deadline that the loser had.
-func (s State) keepDeadline(loser *base, next *Sibling) {
+func isOfStream(key []byte) bool {
+	if !IsRow(key) {
+		return false
+	}
+	t, _, _ := SplitRowKey(key)
+	return t == TypeStream
+}
+
+// Dated is the stamp for op, on a host whose clock reads now. A restore from Reorder has the true time of
+// its value, so that it beats no later write of an island that is still away.
+func (op *Op) Dated(now int64) int64 {
+	if stamp := op.Delta >> restoreBits; op.reorders() && stamp > 0 {
+		return min(now, stamp)
+	}
+	return now
+}
+
+// keepDeadline gives next, which has restored a loser of s, the deadline that the loser had. That moves as far as op has moved its stamp.
+func (s State) keepDeadline(op *Op, loser *base, next *Sibling) {
 	for _, c := range s.view().cells {
-		if kept := c.life.timer; c.base.id() == loser.id() && kept.deadline != 0 {
+		if kept := c.life.timer; c.base.id() == loser.id() && c.runs() && kept.deadline != 0 {
+			if stamp := op.Delta >> restoreBits; stamp > 0 {
+				kept.deadline = max(kept.deadline+stamp-loser.stamp, 1)
+			}
 			next.life = timedLife(firstTimer(next.Dot, kept.deadline, kept.setting))
 		}
 	}
+}
+
+// Opened puts an Open before each op on a row.
+func Opened(ops []Op) (all []Op) {
+	for _, op := range ops {
+		if IsRow(op.Key) {
+			t, key, _ := SplitRowKey(op.Key)
+			all = append(all, OpenOp(t, key, 1))
+		}
+		all = append(all, op)
+	}
+	return all
 }

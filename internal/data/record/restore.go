@@ -5,6 +5,9 @@ import "slices"
 // A restore writes a value from the past, so its caller may know nothing of the
 // present one. That goes to the history, unless the caller has named its version.
 
+// restoreBits is how much of its Delta says which kind a Restore is. The rest may be a stamp; see Dated.
+const restoreBits = 2
+
 // The Deltas of a Restore.
 const (
 	fromBackup = 1 + iota // it brings its own value
@@ -31,7 +34,9 @@ func RestoreLoserOp(key, version []byte) Op {
 func (op Op) Replaces() bool { return op.Kind == Restore && op.Delta == fromBackup }
 
 // DropsReplaced reports whether a Restore keeps no conflict of the value that it replaces.
-func (op *Op) DropsReplaced() bool { return op.Cond != Always && op.Delta != reorders }
+func (op *Op) DropsReplaced() bool { return op.Cond != Always && !op.reorders() }
+
+func (op *Op) reorders() bool { return op.Kind == Restore && op.Delta&(1<<restoreBits-1) == reorders }
 
 // Resolve runs a Restore or a Dismiss as the write w, with results like Apply's.
 // A replacing op needs nothing in archived.
@@ -43,6 +48,13 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 		next, hidden = s.restore(Conflict{Value: op.Value}, op, false, outranked, w)
 		return next, hidden, Result{}
 	}
+	if op.reorders() && len(op.Match) == 0 { // the later value has expired
+		if !s.atVersion(op.Value) {
+			return s, nil, Result{Status: Outdated}
+		}
+		next, hidden = s.restore(Conflict{Deleted: true}, op, false, outranked, w)
+		return next, hidden, Result{}
+	}
 	loser, dismissal, found := s.Dismiss(archived, string(op.Match), w)
 	switch next = s; {
 	case !found, op.Delta == noUndo && slices.ContainsFunc(archived, func(a Sibling) bool { return a.loss.cause == displaced && a.base.id() == dismissal.base.written() }):
@@ -51,8 +63,8 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 		return s, nil, Result{Status: Outdated}
 	case op.Kind == Restore:
 		next, hidden = s.restore(loser, op, op.DropsReplaced(), displaced, w)
-		if i := slices.IndexFunc(next.siblings, func(a Sibling) bool { return a.Dot == w.Dot }); op.Delta == reorders && i >= 0 {
-			s.keepDeadline(&dismissal.base, &next.siblings[i])
+		if i := slices.IndexFunc(next.siblings, func(a Sibling) bool { return a.Dot == w.Dot }); op.reorders() && i >= 0 {
+			s.keepDeadline(&op, &dismissal.base, &next.siblings[i])
 		}
 	}
 	return next, append(hidden, dismissal.losing(w.rank(), outranked)), Result{} // or it would pass for an old entry

@@ -211,6 +211,9 @@ func (c *Clock) Resume(now time.Duration, saved Saved, boot string) {
 	}
 }
 
+// Resumed is that clock at boot time zero, if Resume took it. It is not for use once the node has met a host.
+func (c *Clock) Resumed() (_ Reading, ok bool) { return c.spare, c.spare != Reading{} }
+
 // NewClock goes on from what a node saved, until it meets a running clock.
 func NewClock(now time.Duration, saved Saved, wall func() time.Time) *Clock {
 	c := &Clock{reading: saved.Reading, wall: wall, wallError: saved.WallError}

@@ -176,7 +176,7 @@ func (s *sequencer) runOnRivals(st *step, o *opened) record.Result {
 	}
 	o.edit.Stays = o.head.LifeOfField(o.kind, row)
 	st.op.Several = false // the head has the ties
-	s.turns.stamp = max(stamp, row.Stamp(), o.edit.Born, o.head.LeastStamp(o.kind, dot))
+	s.turns.stamp = max(st.op.Dated(stamp), row.Stamp(), o.edit.Born, o.head.LeastStamp(o.kind, dot))
 	result := s.run(st)
 	st.op.Several, s.turns.stamp, o.row = several, stamp, openRow{}
 	if written := s.pending.get(st.op.Key); written.WrittenAt(dot) && st.op.Kind != record.Adopt {

@@ -397,6 +397,9 @@ func (s *sequencer) restore(st *step) record.Result {
 	if s.stamp = s.turns.admit(&st.op, state); s.turns.late {
 		return record.Result{}
 	}
+	if !record.IsRow(st.op.Key) { // a row's has a lower bound; see runOnRivals
+		s.stamp = st.op.Dated(s.stamp)
+	}
 	if s.claim(st); state.HasHead() && s.livingHead.Exists && st.op.DropsReplaced() {
 		return s.restoreOverHead(st, state)
 	}

@@ -46,6 +46,7 @@ type meta struct {
 	clock     fresh.Saved
 	lead      savedLead
 	settings  []fresh.Reading // see droppedClock
+	stamping  []byte          // see reordering
 	peers     []byte
 	ages      []byte // of other folders
 	level     level.Saved
@@ -87,7 +88,8 @@ func (m meta) encode() []byte {
 	b = m.upgrade.Append(wire.AppendBytes(b, m.peers))
 	b = m.handedOn.Append(wire.AppendList(m.lead.append(b), m.settings, fresh.Reading.Append))
 	b = m.fallback.append(wire.AppendBool(wire.AppendTexts(append(b, noOldLists...), m.unmet), m.neverAgreed))
-	return m.company.append(wire.AppendBytes(wire.AppendList(b, m.bystanders, stock.Bystander.Append), m.ages))
+	b = m.company.append(wire.AppendBytes(wire.AppendList(b, m.bystanders, stock.Bystander.Append), m.ages))
+	return wire.AppendBytes(b, m.stamping)
 }
 
 func parseMeta(data []byte) (meta, error) {
@@ -149,7 +151,7 @@ func parseMeta(data []byte) (meta, error) {
 		if rest, ok := bytes.CutPrefix(r.Rest(), []byte(noOldLists)); ok {
 			r = wire.NewReader(rest)
 			m.unmet, m.neverAgreed, m.fallback = r.Texts(), r.Bool(), readFallback(r)
-			m.bystanders, m.ages, m.company = wire.ReadList(r, stock.ReadBystander), r.Bytes(), readCompany(r)
+			m.bystanders, m.ages, m.company, m.stamping = wire.ReadList(r, stock.ReadBystander), r.Bytes(), readCompany(r), r.Bytes()
 		}
 	}
 	if err := r.Done(); err != nil {
@@ -189,6 +191,7 @@ func (n *Node) resumeClock(now time.Duration) {
 	n.clock.Resume(now, n.meta.clock, n.env.Boot)
 	n.expiry.droppedClock = droppedClock{resumed: n.meta.lead, settings: n.meta.clock.AddTo(n.meta.settings)}
 	n.wallWatch.neverAgreed = n.meta.neverAgreed || n.meta.clock.Time == 0
+	n.resumeReordering()
 	n.meta.noteUpgrade(n.replica)
 	n.ageing = ageing{startedAt: now - n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
 }
@@ -287,7 +290,7 @@ func (n *Node) saveMeta(now time.Duration) {
 		m.bystanders, changed = n.holder.Bystanders, changed || !slices.Equal(n.holder.Bystanders, n.meta.bystanders)
 	}
 	m.fallback, m.company = n.nextFallback(now), n.nextCompany()
-	changed = changed || !m.company.equal(n.meta.company)
+	changed = n.keepStamping(&m) || changed || !m.company.equal(n.meta.company)
 	changed = changed || !m.fallback.equal(n.meta.fallback) || n.levels.Changes() != n.levels.saved || m.lead.lostTo != n.meta.lead.lostTo
 	if changed || n.mesh.HasLastAges() || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
 		m.milestones = slices.Clone(n.ageing.milestones)

@@ -14,9 +14,9 @@ func (s *Store) Hasten(row int, leads map[uint16]int64) (ops []record.Op, next i
 }
 
 // Reorder is Hasten for the values that a wrong clock has made lose.
-func (s *Store) Reorder(row int, m *record.Misdating) (ops []record.Op, next int) {
+func (s *Store) Reorder(row int, m *record.Misdating, now int64) (ops []record.Op, next int) {
 	const most = 64 // each may read its key's history
-	return s.opsFrom(row, most, m.Reorder)
+	return s.opsFrom(row, most, func(state record.State, key func() []byte) (record.Op, bool) { return m.Reorder(state, key, now) })
 }
 
 func (s *Store) opsFrom(row, most int, opFor func(_ record.State, key func() []byte) (record.Op, bool)) (ops []record.Op, next int) {

@@ -54,6 +54,8 @@ func (n *Node) describeWriteTime(now time.Duration) []status.Delay {
 	}
 	if outposts := n.offsite.awaited; len(path) > 0 && len(outposts) > 0 {
 		wait := n.view.Tree(n.elector.Elected()).RoundTrip(outposts[0])
+		far, _ := n.surveyor.Report(now, outposts[0])
+		add(status.Sync, outposts[0], "the disk of "+outposts[0]+", at another site", far.Sync)
 		if report, _ := n.surveyor.Report(now, keeper); keeper != n.elector.Elected() { // it syncs meanwhile
 			wait -= report.Sync
 		}

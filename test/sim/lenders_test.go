@@ -96,3 +96,24 @@ func TestOpenABusyCacheThatCrashesRefusesWhileItsKeeperAndItsHostAreAway(t *test
 		b.expectFailure(len(got) == 0, "b-1 has all that b-4 has shown, and b-4 gives %v", got)
 	})
 }
+
+// The host's word excuses the site from the write, since that was not due yet. But the cache had shown it.
+func TestACacheThatCrashedDoesNotGoBackWhileAMergeBringsWhatItShowed(t *testing.T) {
+	t.Parallel()
+	unjudged(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("b-4", "k", "old")
+		b.Run(4 * time.Second)
+		b.set("b-4", "calm", "1")
+		b.Run(100 * ms)
+		b.Do("{do: split, sides: [[a, b-0, b-4], [rest]]}")
+		b.set("b-4", "k", "new")
+		b.startWithoutTheLender()
+		b.fill("a-0")
+		b.Run(6 * time.Second)
+		b.Do("{do: link, name: ab, mbit: 1}")
+		b.Do("{do: heal}")
+		b.servesOnly("b-4", "k", "new", 10*time.Second)
+		b.wantRead("b-4", "k", "new")
+	})
+}

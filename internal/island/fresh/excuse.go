@@ -79,6 +79,9 @@ func (x *excuses) proved(now time.Duration) {
 // ended is the exempt records that a read may not miss. It can do without them only if they have not changed its keys.
 func (x *excuses) ended() frontier.Frontier { return x.late.Union(x.unearned.Minus(x.cleared)) }
 
+// Unearned is the exempt records that may be from before this node started, whatever an Alibi says.
+func (b *Barrier) Unearned() frontier.Frontier { return b.excuses.unearned }
+
 // Unexcused is the records that no read may miss while they are in reach.
 func (b *Barrier) Unexcused() frontier.Frontier { return b.due.Union(b.excuses.ended()) }
 

@@ -8,6 +8,7 @@ import (
 	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/view"
+	"atoll/internal/role/cache"
 )
 
 // lenders is the node's part in cache/lenders.go.
@@ -118,13 +119,37 @@ func readLoans(r *wire.Reader) loans {
 
 // hasMet reports whether the barrier names all that an earlier run can have shown.
 func (n *Node) hasMet(l loans) bool {
-	allKeep := func(ids []string) bool {
-		return len(ids) > 0 && !slices.ContainsFunc(ids, func(id string) bool {
-			m := n.view.Member(id)
-			return m == nil || m.Standing < view.Owing || !n.barrier.Met(id)
-		})
+	return slices.ContainsFunc(l.leaders, n.barrier.Met) || n.allKeep(l.lenders) || n.allKeep(l.outposts)
+}
+
+func (n *Node) allKeep(ids []string) bool {
+	return len(ids) > 0 && !slices.ContainsFunc(ids, func(id string) bool {
+		m := n.view.Member(id)
+		return m == nil || m.Standing < view.Owing || !n.barrier.Met(id)
+	})
+}
+
+// repay reports whether the node has met those of a loan. If it has met them in a merge, a read may be excused from
+// their records. So it inherits those, but for the ones that its lenders have yet to get.
+func (n *Node) repay(now time.Duration, l loans) bool {
+	if !n.hasMet(l) {
+		return false
 	}
-	return slices.ContainsFunc(l.leaders, n.barrier.Met) || allKeep(l.lenders) || allKeep(l.outposts)
+	var shown frontier.Frontier
+	for _, id := range l.lenders {
+		records := n.barrier.Unearned()
+		if n.allKeep(l.lenders) {
+			records = records.Minus(fresh.Awaited(n.view.Member(id)))
+		}
+		shown = shown.Union(records)
+	}
+	n.front.Inherit(now, cache.Bequest{Records: shown, Time: n.lastRunEnded(now)})
+	return true
+}
+
+// lastRunEnded is when this run started, on the mesh clock.
+func (n *Node) lastRunEnded(now time.Duration) int64 {
+	return n.clock.Now(now) - (now - n.lenders.startedAt).Milliseconds()
 }
 
 // hasForgotten reports whether none of those whom the node must meet is expected back.
@@ -132,7 +157,7 @@ func (n *Node) hasForgotten(l loans) bool {
 	known := n.mesh.Known()
 	if len(l.leaders) == 0 { // it needs each lender that is left
 		left := slices.DeleteFunc(slices.Clone(l.lenders), func(id string) bool { return !slices.Contains(known, id) })
-		return n.view.Absent == 0 || len(left) == 0 || n.hasMet(loans{lenders: left})
+		return n.view.Absent == 0 || len(left) == 0 || n.allKeep(left)
 	}
 	return n.view.Absent == 0 || !slices.ContainsFunc(l.leaders, func(id string) bool { return id == "" || slices.Contains(known, id) })
 }
@@ -145,7 +170,7 @@ func (n *Node) stepLenders(now time.Duration) {
 			l.unmet = withLoans(l.unmet, loans{lenders: lenders})
 		}
 	}
-	l.unmet = slices.DeleteFunc(l.unmet, n.hasMet)
+	l.unmet = slices.DeleteFunc(l.unmet, func(old loans) bool { return n.repay(now, old) })
 	if len(l.unmet) > 0 && n.settledAt(now) {
 		l.unmet = slices.DeleteFunc(l.unmet, n.hasForgotten)
 	}

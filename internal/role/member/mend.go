@@ -59,7 +59,7 @@ func (n *Node) inheritDamage() {
 // dateDamage tells when the last run ended, once a host has set the clock.
 func (n *Node) dateDamage(now time.Duration) {
 	if r := &n.returns; len(r.damaged) > 0 && n.barrier.Proved() {
-		n.front.Inherit(now, cache.Bequest{Records: r.damaged, Time: n.clock.Now(now) - (now - n.lenders.startedAt).Milliseconds()})
+		n.front.Inherit(now, cache.Bequest{Records: r.damaged, Time: n.lastRunEnded(now)})
 		r.damaged = nil
 	}
 }

@@ -50,6 +50,11 @@ func (s *sequencer) torn(reads []*step) bool {
 	if coming := reads[0].completed; coming != nil {
 		carried = coming.All
 	}
+	for _, st := range reads { // a keeper that is ahead of its host brings its state of every key
+		if st.holding != nil {
+			carried = carried.Union(st.holding.held)
+		}
+	}
 	return several && s.Torn(carried, func(yield func([]byte, record.State) bool) {
 		for _, st := range reads {
 			if !yield(st.op.Key, s.state(st)) {

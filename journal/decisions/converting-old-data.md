@@ -57,7 +57,7 @@ On 20,000 histories, no stored view and no plain join loses a value or a conflic
 
 The exact way is to keep each old head's bytes, run the old `unite` on a state that has only old heads, and convert its result. That is some 450 lines of the old rules, beside today's rules for a state with any new sibling. It was not built.
 
-**Islands that had yet to merge** get another value in 6 of those 8,000 histories, beyond the ones above. In four, one island had archived a stream's entry that a `DEL` had beaten, and the other then added to the stream. The old merge showed the entry again. Today it stays in the history, which is the fourth approved change. In all six, the value that the old merge showed is listed. One history's merge also lists less: each side had deleted its own member, so neither had had a conflict.
+**Islands that had yet to merge** get another value in 6 of those 8,000 histories, beyond the ones above. In four, one island had archived a stream's entry that a `DEL` had beaten, and the other then added to the stream. The old merge showed the entry again. Today it stays in the history, which is the fourth approved change. In one, a member had been added to a timed hash that the old merge fused with a lasting one. It now ends by its own deadline, which is the first change, and so is not listed. In the last, a removal outlasts its collection's expiry, as any does today, and the member that it beats is listed. One history's merge also lists less: each side had deleted its own member, so neither had had a conflict.
 
 ## What differs from 0.5.0
 

@@ -74,6 +74,8 @@ If another app has built on the write in doubt, that app's write stands, and the
 
 **Pins are not in the model's design.** It keeps each type's highest rank in a register that only rises, and a void write cannot be taken out of that. So I built them first, against the plan. The explorer instead gives a third of the product's puts and changes of deadline a pin on a write that never turns up, and the oracle must not notice. That found a hash's pin beating another app's sorted set. A write in doubt that does turn up is tested by all pairs of commands, by tables with a third app, and for versions by random histories.
 
+`test/lives/pins.go` has since put that write in the model, with no rule in its design: all must be as if it had never run. An island that stays away saves a `SET`, `DEL` or change of deadline, the app then changes the deadline elsewhere, and the island returns after a random history. That [found one bug](../bugs/pin-revived-a-deadline.md). Pins of increments and of edits are not in it, since those count on the write in doubt, or lose to a part of it.
+
 ## Repeated IDs
 
 A note names the tally that has its increment, and that tally's count. So whether a value has a twin is one lookup, whatever became of its base. The note's bytes are as they were.

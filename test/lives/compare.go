@@ -52,6 +52,8 @@ type comparison struct {
 	// due has the amounts that the next read must show or list. As in the model's own checks, no rule of the design decides those.
 	due    int64
 	listed []int64 // by each island's last read, if no step has followed
+
+	inDoubt set // the islands with a write that the model leaves out; see pins.go
 }
 
 // Explore runs a random history on a product, with chores, cut merges and a heal. It gives "", or a short history that goes wrong.
@@ -70,8 +72,13 @@ func Explore(seed int, build func(islands int) Product) string {
 	return fmt.Sprintf("%s, after %v (seed %d; chores at each step: %v)", differs(steps), steps, seed, eager)
 }
 
+func newComparison(p Product, many int, eager, readsAlways bool) *comparison {
+	return &comparison{world: newWorld(many, eager), product: p, amounts: map[int]int64{}, versions: make([]string, many), named: map[string]Answer{},
+		readsAlways: readsAlways, loggedAt: make([]int, many), listed: make([]int64, many)}
+}
+
 func compare(p Product, many int, steps []step, eager, readsAlways bool) string {
-	c := comparison{newWorld(many, eager), p, map[int]int64{}, make([]string, many), map[string]Answer{}, readsAlways, make([]int, many), 0, 0, make([]int64, many)}
+	c := newComparison(p, many, eager, readsAlways)
 	for _, s := range steps {
 		if fault := c.take(s); fault != "" {
 			return fault
@@ -145,7 +152,7 @@ func (c *comparison) take(s step) string {
 		}
 	}
 	for at := range c.isles {
-		if at != s.at && s.is != wait {
+		if at != s.at && s.is != wait || c.inDoubt>>at&1 != 0 {
 			continue
 		}
 		reads := c.readsAlways || s.is == cmd
@@ -202,13 +209,17 @@ func (c *comparison) endedByAWipedTimer(at int, lives set, now int) bool {
 }
 
 func (c *comparison) command(s step) {
-	deadline := 0
-	if s.ttl < forever {
-		deadline = c.now + s.ttl
-	}
 	amount := int64(1) << len(c.amounts)
 	if s.do <= add && c.wrote {
 		c.amounts[len(c.log)-1] = amount
+	}
+	c.send(s, amount)
+}
+
+func (c *comparison) send(s step, amount int64) {
+	deadline := 0
+	if s.ttl < forever {
+		deadline = c.now + s.ttl
 	}
 	switch s.do {
 	case put:

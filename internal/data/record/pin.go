@@ -70,9 +70,12 @@ func (ps pins) cover(by signer) bool {
 // beats reports whether a value that a write has set, or a collection that it has made, loses whatever its rank.
 func (p *pin) beats(by signer) bool { return by.stamp < p.values && p.covers(by) }
 
-// overrule is a timer as it counts beside ps.
-func (ps pins) overrule(t timer) timer {
+// overrule is a timer as it counts beside ps. changedAt is the stamp of the last change to its life's deadline.
+func (ps pins) overrule(t timer, changedAt int64) timer {
 	for _, p := range ps {
+		if p.kind == afterRetime && p.covers(t.by) && changedAt >= p.Floor { // the pin's own deadline may be older, or another life's
+			return timer{}
+		}
 		kept := cmp.Or(p.timer.deadline, forever)
 		sooner := compareDeadlines(t.deadline, kept) < 0 && (p.kind == afterEdit || t.deadline <= p.counted)
 		if p.covers(t.by) && (p.kind == afterRetime || sooner) {

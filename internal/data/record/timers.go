@@ -107,11 +107,17 @@ func (ts timers) longest(births []frontier.Dot, pinned pins) (longest timer) {
 			return timer{}
 		}
 	}
+	var changedAt int64
+	for i := 0; i < len(ts) && len(pinned) > 0; i++ {
+		if slices.Contains(births, ts[i].birth) {
+			changedAt = max(changedAt, ts[i].by.stamp)
+		}
+	}
 	for _, t := range ts {
 		if t.deadline == replaced || !slices.Contains(births, t.birth) {
 			continue
 		}
-		if t = pinned.overrule(t); compareDeadlines(t.deadline, longest.deadline) > 0 {
+		if t = pinned.overrule(t, changedAt); compareDeadlines(t.deadline, longest.deadline) > 0 {
 			longest = t
 		}
 	}

@@ -22,14 +22,22 @@ var (
 )
 
 func TestTheSequencerAndTheStoreAgreeWithTheModel(t *testing.T) {
+	explore(t, *explored, func(seed int) string { return lives.Explore(seed, newIslands) })
+}
+
+func TestAPinnedKeyIsAsIfItsWriteInDoubtHadNeverRun(t *testing.T) {
+	explore(t, *explored/8, func(seed int) string { return lives.ExplorePins(seed, newPinningIslands) })
+}
+
+func explore(t *testing.T, count int, differs func(seed int) string) {
 	t.Parallel()
 	const parts = 32
 	var found atomic.Int32
 	for part := range parts {
 		t.Run(fmt.Sprint(part), func(t *testing.T) {
 			t.Parallel()
-			for n := part; n < *explored && found.Load() < 10; n += parts {
-				if fault := lives.Explore(*firstSeed+n, newIslands); fault != "" {
+			for n := part; n < count && found.Load() < 10; n += parts {
+				if fault := differs(*firstSeed + n); fault != "" {
 					t.Error(fault)
 					found.Add(1)
 				}
@@ -45,7 +53,14 @@ func TestHistoriesThatOnceDiffered(t *testing.T) {
 			t.Error(fault)
 		}
 	}
+	for _, seed := range []int{212, 891} {
+		if fault := lives.ExplorePins(seed, newPinningIslands); fault != "" {
+			t.Error(fault)
+		}
+	}
 }
+
+func newPinningIslands(n int) lives.Pinning { return newIslands(n).(*islands) }
 
 // islands are the product as the model's explorer drives it. Each is a host with its store.
 type islands struct {
@@ -55,6 +70,8 @@ type islands struct {
 	births  map[frontier.Dot]int64 // the amount that began each life of a collection
 	// told[a][b] is the most that b may have, as far as a knows. heard[a][b] is what b held when a last had all its writes.
 	told, heard [][]frontier.Frontier
+
+	inDoubt, moved bool // see InDoubt
 }
 
 // modelEpoch is the mesh time at the model's 0.
@@ -124,7 +141,12 @@ func (x *islands) do(at, now int, ops ...record.Op) {
 	for _, op := range ops {
 		steps = append(steps, step{op: op, writer: 1})
 	}
-	if len(ops) > 0 && now%3 == 0 && !slices.ContainsFunc(ops, func(op record.Op) bool { return op.IsChore() || op.Kind == record.Del || op.Kind.Adds() }) {
+	if x.inDoubt {
+		steps[0].op.Turn, steps[0].writer = session.Turn{Session: movedSession, At: modelEpoch + int64(now), Ceiling: modelEpoch + int64(now) + 1800}, leftNode
+	} else if len(ops) == 1 && ops[0].Kind == record.Expire && x.moved {
+		steps[0].op.Turn, steps[0].writer = afterDoubt(modelEpoch+int64(now)), record.Writer(10+now)
+		steps[0].op.Turn.Session, x.moved = movedSession, false
+	} else if len(ops) > 0 && now%3 == 0 && !slices.ContainsFunc(ops, func(op record.Op) bool { return op.IsChore() || op.Kind == record.Del || op.Kind.Adds() }) {
 		steps[0].op.Turn = afterDoubt(modelEpoch + int64(now))
 		for i := range steps {
 			steps[i].writer = record.Writer(10 + now)
@@ -133,11 +155,20 @@ func (x *islands) do(at, now int, ops ...record.Op) {
 	x.run(at, now, steps...)
 }
 
+// movedSession is that of the app whose write through leftNode is in doubt.
+const movedSession, leftNode = 7, 2
+
+func (x *islands) InDoubt(command func()) {
+	x.inDoubt = true
+	command()
+	x.inDoubt, x.moved = false, true
+}
+
 // afterDoubt is the turn of a session that has moved after a write which was never saved. Its pins must change nothing.
 // Increments and deletes get none, since those count on, or beat, any island's earlier write.
 func afterDoubt(now int64) session.Turn {
 	overwrites := session.Overwrites(nil).With(mergedKey, now).WithValue(mergedKey, now)
-	return session.Turn{Session: uint64(record.Digest(now).With(1)), At: now, Ceiling: now + 1800, Life: 2400, Overwrites: overwrites, Left: session.Moves{{Key: 2, Floor: now}}}
+	return session.Turn{Session: uint64(record.Digest(now).With(1)), At: now, Ceiling: now + 1800, Life: 2400, Overwrites: overwrites, Left: session.Moves{{Key: leftNode, Floor: now}}}
 }
 
 func timed(op record.Op, deadline int) record.Op {

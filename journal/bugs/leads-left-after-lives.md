@@ -6,7 +6,6 @@ Each was seen on release 0.6.0's code, and none has a test that is expected to f
 
 | Lead | To repeat it |
 |---|---|
-| In 3 of 12,000 histories with expiry, a reader gets nil for older entries | [Stream readers](../decisions/stream-readers.md) |
 
 ## Scripts that pass by their seeds' timing
 

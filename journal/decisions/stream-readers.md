@@ -85,5 +85,11 @@ So two streams that began apart get the longer deadline at their merge, and not 
 
 ## Left
 
-- A reader that crosses a split to a side which has since deleted the stream, or let it expire, is not warned.
-- If a stream was written past a deadline that only another side knew, a reader with a second ID of it gets nil for that side's older entries. It gets the error with the next entry.
+A reader that crosses a split to a side which has since deleted the stream, or let it expire, is not warned. Its ID is unknown there, and older than that stream's end, just as a reader's of that side is. It begins anew, and after the merge gets again the entries that its old side had added in the split.
+
+| Option | Verdict, on paper |
+|---|---|
+| Warn every reader of an ended stream while a node is absent | Stops the side's own readers at each `DEL` or expiry |
+| Warn them after the merge, before the replay | The same |
+| Put a hash of the log in each ID | Misses a run that one log continues through the split |
+| The head lists the last ID of each run of an ended stream, and an ID past those is warned in a split | Exact up to a cap, and loud past it. `DEL` has the index at hand, but an expiry would need it wherever a host passes a deadline. Not built |

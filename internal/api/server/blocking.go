@@ -68,7 +68,7 @@ func (c *conn) replyOrBlock(k *call) bool {
 	if c.attempt.blocks && awaitsMerge(k, c.out.Buf[c.attempt.start:]) && c.server.backend.Serving(c.now) && c.holdsToken() {
 		r, _ := stream.ParseReading(k.args)
 		refusal := string(bytes.TrimSpace(c.out.Buf[c.attempt.start+1:]))
-		if !slices.ContainsFunc(r.IDs, movesWithTheEnd) && !strings.Contains(refusal, phrase.NoKeeper) && !strings.Contains(refusal, phrase.AcrossASplit) {
+		if !slices.ContainsFunc(r.IDs, movesWithTheEnd) && !slices.ContainsFunc(toldAtOnce, func(words string) bool { return strings.Contains(refusal, words) }) {
 			c.out.Buf = c.out.Buf[:c.attempt.start]
 			c.foundNothing(&r, slices.Repeat([]stream.Reply{{Lagging: true}}, len(r.Keys)))
 			c.blocking.refusal = refusal
@@ -76,6 +76,9 @@ func (c *conn) replyOrBlock(k *call) bool {
 	}
 	return c.blocking == nil || !c.goesOnWaiting(k)
 }
+
+// toldAtOnce are the words of the refusals that may not end soon.
+var toldAtOnce = []string{phrase.NoKeeper, phrase.AcrossASplit, phrase.LostPlace}
 
 // awaitsMerge reports whether a reply is a refusal that the end of a merge may lift.
 func awaitsMerge(k *call, reply []byte) bool {

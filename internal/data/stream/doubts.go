@@ -58,15 +58,19 @@ func (s *stream) beginsAfter(id ID) bool {
 }
 
 func (s *stream) renewedRefusal(way ID) string {
-	return s.lostPlace("another island has brought back entries that had expired. Go on from " + way.String() + " to get them all, some perhaps again")
+	return "ERR " + s.lostPlace("another island has brought back entries that had expired. Go on from " + way.String() + " to get them all, some perhaps again")
 }
 
-func (s *stream) unknownRefusal() string {
-	return s.lostPlace("it may be from another island, or newer than a backup. Wait for the merge, or go on from 0 and get some entries again")
+// unknownRefusal is STALE for an ID that this copy may be about to get.
+func (s *stream) unknownRefusal(cursor ID) string {
+	if s.graph().byTag[cursor.tag()] == nil && int64(cursor.ms) > s.EndedAt && cursor.after(s.runs.top) {
+		return "STALE " + s.lostPlace("it may be newer than this node, or from a stream that has ended. Read again, or go on from 0 and get some entries again")
+	}
+	return "ERR " + s.lostPlace("it may be from another island, or newer than a backup. Wait for the merge, or go on from 0 and get some entries again")
 }
 
 func (s *stream) lostPlace(why string) string {
-	return "ERR " + phrase.LostPlace + " of '" + string(s.Key) + "': " + why
+	return phrase.LostPlace + " of '" + string(s.Key) + "': " + why
 }
 
 // withhold refuses a read that has stopped short of some entries. It gives none, since a short page would pass for the end.

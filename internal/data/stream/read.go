@@ -175,7 +175,7 @@ func (s *stream) follow(cursor ID, count int) {
 	entries := func(yield func(own, as ID) bool) { stop = s.following(at, isPlace, yield) }
 	if !isSure {
 		for range entries {
-			s.Refusal = s.unknownRefusal()
+			s.Refusal = s.unknownRefusal(cursor)
 			break
 		}
 		return
@@ -283,10 +283,12 @@ func (s *stream) locate(cursor ID) (_ ID, isPlace, isSure bool) {
 		return cursor, true, true
 	case s.graph().byTag[cursor.tag()] != nil:
 		return s.runs.byTag[cursor.tag()].start, true, ended
-	case s.mintedHere(cursor) && (ended || s.runs.top.after(cursor)): // and otherwise it may be only a moment ahead of this copy
+	case s.mintedHere(cursor) && (ended || s.runs.top.after(cursor)):
 		return ID{}, false, s.hasHadNone(cursor, ended)
+	case s.mintedHere(cursor) && s.EndedAt > 0: // an ID can be ahead of the clock, and so past the end of its stream
+		return ID{}, false, false
 	}
-	return cursor, false, true
+	return cursor, false, true // it may be only a moment ahead of this copy
 }
 
 func (s *stream) mintedHere(id ID) bool { return id.tag() == newTag(id.tag(), s.Key) }

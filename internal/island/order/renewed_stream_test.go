@@ -125,6 +125,13 @@ func TestAStreamIsJoinedAgainOnceItsJoinHasExpired(t *testing.T) {
 	}
 }
 
+// Site a adds past a deadline that only c knows. Its join has put the last ID ahead of the clock, and so past the stream's end.
+func TestAReaderWhoseIDIsPastAnEndedStreamIsToldOfOlderEntries(t *testing.T) {
+	if missed, _, _ := readersOf("a XADD first; b meets a; c meets a; b XADD second; c expires; c renews; c meets a; b meets a; c XADD kept; a XADD last"); missed > 0 {
+		t.Errorf("%d are missed", missed)
+	}
+}
+
 func TestNoReaderMissesAnEntryOfAStreamThatExpires(t *testing.T) {
 	t.Parallel()
 	for seed := range *histories / 15 {

@@ -20,7 +20,7 @@ func (c *checker) streams(keys map[string]*key) {
 			promise = "notify"
 		}
 		if c.ran(s.Node, s.Start, s.End) {
-			c.expect(promise, s.Ending == "" || s.Ending == stale && promise == "watch", s, "ended with", s.Ending)
+			c.expect(promise, s.Ending == "" || (s.Ending == stale || s.NoLogin) && promise == "watch", s, "ended with", s.Ending)
 		}
 		if s.Ending == "" {
 			c.expect(promise, s.told(s.End, s.End) == "", s, "was not up to date when all was mended")

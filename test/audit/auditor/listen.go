@@ -26,6 +26,7 @@ type stream struct {
 	Kind, Prefix string // Kind is watch, events (over HTTP), subscription or messages
 	Start, End   time.Duration
 	Ending       string // the error's first word, or LOST; empty if it outlasted the run
+	NoLogin      bool   // over HTTP, its node could not confirm the login, so it never began
 	Items        []item
 
 	warnings []item // the stale and fresh ones
@@ -161,10 +162,10 @@ func (l *listeners) events(c *conn, s *stream) {
 		return
 	}
 	c.SetDeadline(time.Time{})
-	var data struct{ Code, Key, Value, Version string }
+	var data struct{ Code, Message, Key, Value, Version string }
 	if r.StatusCode != http.StatusOK {
 		json.NewDecoder(r.Body).Decode(&data)
-		s.Ending = data.Code
+		s.Ending, s.NoLogin = data.Code, data.Code == tryAgain && strings.Contains(data.Message, "present users")
 		return
 	}
 	kind := ""

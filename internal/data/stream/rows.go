@@ -119,7 +119,7 @@ type Rows struct {
 	Lacked     frontier.Frontier                                   // those of them whose rows the host may be without
 	Since      uint64                                              // an earlier stream under this key may have given IDs up to that time
 	Side       Side                                                // for an XADD
-	Merging    bool                                                // for an XADD: a merge has yet to bring some keeper some records
+	Merging    bool                                                // for an XADD: some keeper has lately lacked records of a merge
 	Seed       uint64                                              // differs for each command in the mesh
 	Behind     bool                                                // a merge has yet to bring some rows. Even so, Value is right for those of groups
 	Away       bool                                                // if it is Behind: a split holds others back

@@ -41,7 +41,8 @@ type sequencer struct {
 	showing    showing
 
 	streamEnds   map[string]*streamEnd
-	streamGrowth int // see weighRow
+	lanesUntil   time.Duration // see laneTime
+	streamGrowth int           // see weighRow
 
 	work work
 
@@ -73,8 +74,6 @@ type sequencer struct {
 	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
 	// Held, which may be nil, gives the records that the store has.
 	Held func() frontier.Frontier
-	// Merging, which may be nil, reports whether a merge has yet to bring a keeper some records.
-	Merging func() bool
 	// Forgone, which may be nil, gives those that are out of the island or have been written off.
 	Forgone func(key []byte, records frontier.Frontier) frontier.Frontier
 	// Torn must be set before a request that reads several keys.

@@ -68,9 +68,7 @@ func (a *archipelago) regroup(hostOf []int) {
 	for i, s := range a.sites {
 		a.epochs[i]++
 		s.own = frontier.Of(frontier.Range{Origin: s.next.Origin, First: s.next.Seq, Last: math.MaxInt64})
-		s.Scout, s.Merging = blindScout{}, func() bool {
-			return slices.ContainsFunc(a.island(i), func(other logSite) bool { return !other.held.Covers(s.held) })
-		}
+		s.Scout = blindScout{}
 		s.Lacks = func(_ []byte, records frontier.Frontier) (coming, away frontier.Frontier) {
 			return records.Intersect(a.coming(i)), records.Minus(s.held).Minus(a.coming(i))
 		}
@@ -226,12 +224,16 @@ func (a *archipelago) settle(f *islander) {
 
 var groupings = [][]int{{0, 1, 2}, {0, 1, 2}, {0, 0, 0}, {0, 0, 2}, {0, 1, 0}, {0, 1, 1}, {2, 2, 2}, {1, 1, 2}}
 
-func exploreIslands(t *testing.T, seed uint64) (detours int) {
-	r := rand.New(rand.NewPCG(seed, 4))
+func newArchipelago(t *testing.T, seed uint64) *archipelago {
 	a := &archipelago{T: t, seed: seed, sites: newLogSites(3), epochs: make([]int, 3), lastOf: map[string]int{},
 		removed: map[int]bool{}, delivered: map[int]bool{}, deliveredAt: map[string]bool{}}
 	a.regroup([]int{0, 0, 0})
 	a.order(0, step{op: streamOp("XGROUP CREATE k g 0 MKSTREAM")})
+	return a
+}
+
+func exploreIslands(t *testing.T, seed uint64) (detours int) {
+	r, a := rand.New(rand.NewPCG(seed, 4)), newArchipelago(t, seed)
 	var readers []*islander
 	for i := range 6 {
 		readers = append(readers, &islander{site: i % 3, hasty: i < 3, got: map[int]bool{}})
@@ -288,6 +290,19 @@ func (a *archipelago) requireNoLanes() {
 	index, _, _ := host.store.Members(mergedKey)
 	if left := index.CountBefore("lane!") - index.CountBefore("lane "); left > 0 || a.consume(0, 0) {
 		a.failf("%d rows of lanes are left, or the group delivers again", left)
+	}
+}
+
+func TestTwoSidesThatAddInTurnShareARun(t *testing.T) {
+	a := newArchipelago(t, 0)
+	a.regroup([]int{0, 1, 2})
+	a.add(0, false, record.State{})
+	a.regroup([]int{0, 0, 0})
+	for n := range 20 {
+		a.add(n%2, false, record.State{})
+	}
+	if index, _, _ := a.sites[0].store.Members(mergedKey); index.CountBefore("run!")-index.CountBefore("run ") > 2 {
+		a.failf("the stream has over two runs")
 	}
 }
 

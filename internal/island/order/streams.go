@@ -1,6 +1,8 @@
 package order
 
 import (
+	"time"
+
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -15,6 +17,9 @@ type streamEnd struct {
 }
 
 const maxStreamEnds = 1 << 12
+
+// Runs keep their lanes for laneTime after an XADD from a keeper that needs them. Two sides that add in turn would else begin a run with each entry.
+const laneTime = 5 * time.Second
 
 // runOnStream runs an AddEntry or an OnStream.
 func (s *sequencer) runOnStream(st *step) record.Result {
@@ -123,7 +128,10 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		rows.Lacked = s.unindexed(key, &head, draft)
 	}
 	if rows.Since = uint64(max(s.clock.Now, 0)); st.op.Kind == record.AddEntry {
-		rows.Side, rows.Merging = s.sideOf(st, &head, rows.Lacked), s.Merging != nil && s.Merging()
+		if rows.Side = s.sideOf(st, &head, rows.Lacked); len(rows.Side.Lacks) > 0 {
+			s.lanesUntil = s.now + laneTime
+		}
+		rows.Merging = s.now < s.lanesUntil
 		rows.Loose = st.holding != nil || s.store.IsLoose(key)
 	}
 	if len(head.Past()) == 0 { // any earlier stream has been freed

@@ -16,14 +16,6 @@ func (n *Node) coming() order.Coming {
 	return order.Coming{All: all, Unexcused: unexcused, Young: all.Minus(unexcused).Minus(n.barrier.Exempt())}
 }
 
-// anyKeeperMerges reports whether one says that it lacks records of earlier epochs.
-func (n *Node) anyKeeperMerges() bool {
-	for range n.barrier.Awaiting {
-		return true
-	}
-	return false
-}
-
 // learned wakes the requests that wait for a key's state.
 func (n *Node) learned(key []byte) {
 	if h, ok := n.duty.(*order.Host); ok {

@@ -25,6 +25,7 @@ type tidying struct {
 		merging int // this node and its host, if a merge has yet to bring them records
 		// A merge goes on until a whole round has found no stream to join.
 		unjoined, inRound bool
+		announced         bool // it has had a loose stream meanwhile. That is said once, to spare adverts
 	}
 	lives struct {
 		open, gained    int // requests; keys that have gained a deadline, which the drops must keep up with
@@ -38,8 +39,11 @@ type tidying struct {
 func (n *Node) stepTending(now time.Duration) (next time.Duration) {
 	x, merging := &n.expiry.tidying, 0
 	s := &x.streams
+	if n.barrier.Merging() {
+		merging++
+	}
 	for node := range n.barrier.Awaiting {
-		if o := n.elector.Following(); node == n.cfg.ID || o != nil && node == o.Epoch.Host {
+		if o := n.elector.Following(); o != nil && node == o.Epoch.Host {
 			merging++
 		}
 	}
@@ -56,7 +60,8 @@ func (n *Node) stepTending(now time.Duration) (next time.Duration) {
 	} else if merging == 0 {
 		s.unjoined, s.inRound, x.tendAt = false, false, now
 	}
-	n.mesh.AnnounceUnjoined(n.hasUnjoined())
+	s.announced = n.hasUnjoined()
+	n.mesh.AnnounceUnjoined(s.announced)
 	return next
 }
 
@@ -87,7 +92,8 @@ func (n *Node) tendStreams(now time.Duration) {
 
 // hasUnjoined reports whether a merge has left readers of this node's copy waiting for a stream to be joined.
 func (n *Node) hasUnjoined() bool {
-	return n.expiry.tidying.streams.unjoined && n.replica.Store().HasLooseStreams()
+	s := &n.expiry.tidying.streams
+	return s.unjoined && (s.announced || n.replica.Store().HasLooseStreams())
 }
 
 // readsUnjoined is hasUnjoined, for the copy that serves this node's apps.

@@ -58,7 +58,7 @@ func (s *stream) beginsAfter(id ID) bool {
 }
 
 func (s *stream) renewedRefusal(way ID) string {
-	return "ERR " + s.lostPlace("another island has brought back entries that had expired. Go on from " + way.String() + " to get them all, some perhaps again")
+	return "ERR " + s.lostPlace("another island has brought back entries that had expired. Go on from "+way.String()+" to get them all, some perhaps again")
 }
 
 // unknownRefusal is STALE for an ID that this copy may be about to get.

@@ -279,6 +279,7 @@ func exploreIslands(t *testing.T, seed uint64) (detours int) {
 			}
 		}
 	}
+	sameOnceRestored(t, seed, a.sites[0])
 	a.requireNoLanes()
 	return detours
 }

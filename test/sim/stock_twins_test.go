@@ -89,7 +89,11 @@ func TestAPutThatIsResentWithItsTokenWaitsForTheOtherIsland(t *testing.T) {
 			b.t.Fatalf("in the split the resend gets verdict %d, and the next put %d", resent, next)
 		}
 		b.doAndSettle("{do: heal}")
-		if verdict(put) != record.Ran && verdict(put) != record.Ran {
+		last := verdict(put)
+		if last == record.Unknown { // that attempt has had the roll called
+			last = verdict(put)
+		}
+		if last != record.Ran {
 			b.t.Fatal("it is still in doubt after the heal")
 		}
 		b.Run(time.Second)

@@ -65,6 +65,7 @@ type Reclaimer struct {
 	round
 	lives
 	lookAt, callAt time.Duration
+	hurryAt        time.Duration // no call comes early before then
 	raising        bool
 	pass           pass
 }
@@ -102,6 +103,9 @@ func (r *Reclaimer) stepRound(now time.Duration) {
 		r.raise(now, next)
 	case now >= r.callAt:
 		r.call(now, floor)
+	case now >= r.hurryAt && r.Store().NeedsRollNow():
+		r.hurryAt = now + eagerGap
+		r.Call()
 	}
 }
 

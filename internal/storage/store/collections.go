@@ -24,6 +24,7 @@ type collections struct {
 	untidy      btree.Set[string] // the keys whose hidden rows a Tidier has yet to be through with
 	anyUntidy   atomic.Bool
 	awaitedRoll atomic.Bool                       // see AwaitsRoll
+	crowded     atomic.Bool                       // see NeedsRollNow
 	misstated   atomic.Int64                      // how many are
 	held        atomic.Pointer[frontier.Frontier] // by the store, at least; nil until it is told
 	applied     frontier.Range                    // the last batches, which held may lack

@@ -70,6 +70,12 @@ func (s *Store) AwaitsRoll() bool {
 	return s.collections.awaitedRoll.Swap(false) || s.states.idle.any(record.HeldHere)
 }
 
+// manyLives is well under what a head can hold, since each write of its key takes time for all of them.
+const manyLives = 24
+
+// NeedsRollNow reports whether a key has had that many waiting for a roll call since the last call. It takes no lock.
+func (s *Store) NeedsRollNow() bool { return s.collections.crowded.Swap(false) }
+
 // Retry has the keys that wait for a roll call looked at again, since an op of theirs may have failed.
 func (w *Tidier) Retry() { w.holders.Here = nil }
 
@@ -118,6 +124,7 @@ func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontie
 	var drops []record.Dropped
 	var waits [record.HeldAway + 1]bool
 	shown, needsWord := m.shown.Lives(), m.misstated
+	forRoll := 0
 	for _, l := range m.head.Lives() {
 		switch hold := holders.Hold(l.Births, l.Notice); {
 		case slices.ContainsFunc(shown, l.Births.Has):
@@ -125,7 +132,7 @@ func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontie
 			needsWord = true
 		case m.extras != nil && slices.ContainsFunc(m.buried.Lives(), l.Births.Has): // until that row changes
 		case hold != record.NotHeld:
-			waits[hold] = true
+			waits[hold], forRoll = true, forRoll+count(hold == record.HeldHere)
 		case !held.Covers(l.Records): // a node that was written off may yet bring those rows, and some may be conflicts
 			waits[record.HeldAway] = true
 		case l.Overrun && m.hiddenCount() > 0 && s.makeFinal(m, l.Births), m.mayOweConflicts():
@@ -133,6 +140,9 @@ func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontie
 		default:
 			drops = append(drops, l.Dropped())
 		}
+	}
+	if forRoll >= manyLives {
+		s.collections.crowded.Store(true)
 	}
 	// Rows that have yet to come may show. Only a merge brings them.
 	if needsWord && !held.Covers(m.head.Live) && !s.isMisstated(key) {

@@ -81,6 +81,16 @@ Its folder and all packets are the same. Run 1 is any crash, after which stocks 
 
 The tests are `TestOpenASnapshotAnswersForThoseThatItsFolderTookInSince` and the two on stocks and snapshots. This is a trade too, since every crash could wait for an operator. An [older snapshot is noticed](snapshots.md).
 
+A write is on two disks, and so is each change to a holder's list. So one such snapshot does harm in only two ways, and these were weighed for them:
+
+| Option | Price |
+|---|---|
+| A node that has restarted answers `UNKNOWN` for earlier attempts | It misses run 2, in which the newcomers save the ID after x is back. It would have to last until an operator came |
+| Newcomers run no ID or take until two older nodes have saved their names | Exact for one snapshot. But a camp that is seeded from one machine could not count through the Go client until it had a link. Nor could a pair with one dead and replaced node, until that was written off. Every write there would also need a name that is never `NOT_SAVED` |
+| Void a take that comes back with a replaced folder | If the host was rolled back too, that take was confirmed |
+
+None was built. The second is the one to choose if the refusal is preferred.
+
 ## Second reading
 
 A model that wrote none of these tried to tell each pair apart, on paper, from these runs and their tests.

@@ -31,4 +31,4 @@ The median write took 41 ms before and after. Keepers' own apps and other sites 
 
 If the outposts lost their power within those 25 ms, and the cache too, it started among them and gave the older value. `TestACacheOfTheHostsSiteDoesNotGoBackIfTheOutpostsCrashWithIt` failed so.
 
-An outpost now syncs each batch at once, and speaks afterwards. A slow keeper is no outpost. Each `OK` at the host's site waits for one more sync, and two keepers sync as often as the host does. Two words, one for an `OK` and a later one for a read, would not do: a write through a cache shows its value too.
+An outpost now syncs each batch at once, and speaks afterwards. A slow keeper is no outpost. Each `OK` at the host's site waits for one more sync, and two keepers sync as often as the host does. In virtual time, at 200 writes a second through a cache, the median went from 39.4 to 39.8 ms with syncs of 0.5 ms, and from 52 to 59 ms with syncs of 5 ms. Two words, one for an `OK` and a later one for a read, would not do: a write through a cache shows its value too.

@@ -33,6 +33,6 @@ The merge does reveal the error. But the stamp is part of a version that apps ha
 
 **Left,** on purpose unless it says otherwise.
 - The 2 s keep an uncertain write below its session's next. A clock that was behind needs a minute more, since its first writes inherit stamps from before the reboot.
-- A counter stays lost (`TestOpenALaterCounterLosesToAWrongClock`). As a `SET`, it would keep an increment that two islands ran.
+- A counter stayed lost, [until later](../decisions/runs-that-look-the-same-clocks.md#what-does-not-look-the-same). As a `SET`, it would keep an increment that two islands ran.
 - While a node is away, only a winner that is stamped in the future is replaced. A restore is stamped now, and would beat a third island's later write.
 - Members and collections were not tried. A keeper that restarts forgets which records were misdated.

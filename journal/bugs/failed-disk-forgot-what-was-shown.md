@@ -14,6 +14,6 @@ A wait for lenders also ends once that host and standby are forgotten. It had no
 
 **Cost.** A node whose disk has failed, and does not name its present lender and epoch, refuses its apps for 2 s more. While any known node is absent, it refuses until the disk works or that node is back or forgotten. The first write to meet that can end uncertain.
 
-That took back part of an earlier fix, [until the fallback](failed-disk-refused-its-apps.md). In an island whose disks are all full, with a node away, keepers still answer reads but caches do not. The cache's third of `TestAnIslandThatCanSaveNothingAnswersReadsWhileOthersAreAway` is now `TestOpenACacheWithAFullDiskRefusesReadsWhileOthersAreAway`. A read through the cache before the disks filled did not help, since the test then kills its keeper. Letting it answer would bring the old value back: it can crash, and start beside the absent node.
+That took back part of an earlier fix, [until the fallback](failed-disk-refused-its-apps.md). In an island whose disks are all full, with a node away, keepers still answer reads but caches do not. The cache's third of `TestAnIslandThatCanSaveNothingAnswersReadsWhileOthersAreAway` became an open test. A read through the cache before the disks filled did not help, since the test then kills its keeper. Letting it answer would bring the old value back: it can crash, and start beside the absent node.
 
 **Failed on the way.** A node first advertised every stalled save that held an answer. A stall that all nodes share then changed their adverts (`TestADiskThatAllNodesShareMovesNothing`).

@@ -38,6 +38,8 @@ type flood struct {
 type request struct {
 	seq uint64 // zero for none
 	due time.Duration
+	// others have offered it too. They are asked in turn, since a request that is late has most likely met a queue.
+	others []*neighbour
 }
 
 func (f *flood) dueAt() time.Duration { return min(f.offerAt, f.overdueAt, f.repairAt) }
@@ -201,7 +203,7 @@ func (m *Mesh) mend(now time.Duration) {
 		m.offer()
 	}
 	if now >= m.flood.overdueAt {
-		m.askEveryone(now)
+		m.askAgain(now)
 	}
 	if now >= m.flood.repairAt {
 		m.repair(now)
@@ -234,14 +236,18 @@ func (m *Mesh) lacks(v version) bool {
 // hearOffer asks for each version from the first neighbour that offers it.
 func (m *Mesh) hearOffer(now time.Duration, from *neighbour, versions []version) {
 	msg := []byte{kindRequest}
-	due := now + requestPatience + 4*from.cost.value
+	due := from.answerDue(now)
 	for _, v := range versions {
-		if n := v.node; n.asked.seq < v.seq && m.lacks(v) {
+		switch n := v.node; {
+		case !m.lacks(v):
+		case n.asked.seq < v.seq:
 			if n.asked.seq == 0 {
 				m.flood.asked = append(m.flood.asked, n)
 			}
-			n.asked = request{v.seq, due}
+			n.asked.seq, n.asked.due = v.seq, due
 			msg = appendVersion(msg, n.id, v.seq)
+		case !slices.Contains(n.asked.others, from):
+			n.asked.others = append(n.asked.others, from)
 		}
 	}
 	if len(msg) > 1 {
@@ -250,27 +256,37 @@ func (m *Mesh) hearOffer(now time.Duration, from *neighbour, versions []version)
 	}
 }
 
-// askEveryone repeats unanswered requests, once, since other offers of the same
-// versions were ignored.
-func (m *Mesh) askEveryone(now time.Duration) {
-	msg := []byte{kindRequest}
+// askAgain takes each unanswered request to the next neighbour that has offered an advert of its node. Any that is news will do.
+func (m *Mesh) askAgain(now time.Duration) {
+	requests := map[*neighbour][]byte{}
 	m.flood.overdueAt = never
 	m.flood.asked = slices.DeleteFunc(m.flood.asked, func(n *node) bool {
-		if m.lacks(version{n, n.asked.seq}) {
-			if now < n.asked.due {
-				m.flood.overdueAt = min(m.flood.overdueAt, n.asked.due)
-				return false
-			}
-			msg = appendVersion(msg, n.id, n.asked.seq)
+		r := &n.asked
+		r.others = slices.DeleteFunc(r.others, func(nb *neighbour) bool { return nb.node.neighbour != nb })
+		if !m.lacks(version{n, r.seq}) || now >= r.due && len(r.others) == 0 {
+			*r = request{}
+			return true
 		}
-		n.asked = request{}
-		return true
+		if now >= r.due {
+			next, least := r.others[0], uint64(0)
+			if held := m.adverts[n.slot]; held != nil && n.member {
+				least = held.Seq + 1
+			}
+			r.others, r.due = r.others[1:], next.answerDue(now)
+			requests[next] = appendVersion(requests[next], n.id, least)
+		}
+		m.flood.overdueAt = min(m.flood.overdueAt, r.due)
+		return false
 	})
 	for _, nb := range m.neighbours {
-		if nb.open() && len(msg) > 1 {
-			m.send(nb, msg)
+		if versions := requests[nb]; versions != nil {
+			m.send(nb, append([]byte{kindRequest}, versions...))
 		}
 	}
+}
+
+func (nb *neighbour) answerDue(now time.Duration) time.Duration {
+	return now + requestPatience + 4*nb.cost.value
 }
 
 func (m *Mesh) hearRequest(from *neighbour, versions []version) {

@@ -17,6 +17,9 @@ const (
 	// is slow to answer stops counting after greetWindow.
 	maxGreetings = 2
 	greetWindow  = 60 * time.Millisecond
+	// The adverts of manyAbsent nodes take a thin path a tenth of a second or more. So a link waits for up to bringLimit while another brings them.
+	manyAbsent = 32
+	bringLimit = time.Second
 )
 
 // A neighbour is a live link. It opens, and is advertised, once each end has
@@ -169,7 +172,7 @@ func (m *Mesh) greet(now time.Duration) {
 		case stranger && !nb.heard && now < m.turnOf(now, nb):
 			m.greetAt = min(m.greetAt, m.turnOf(now, nb))
 			continue
-		case stranger && busy >= maxGreetings:
+		case stranger && (busy >= maxGreetings || m.anotherBrings(now, nb)):
 			m.greetAt = min(m.greetAt, now+greetWindow/2)
 			continue
 		case stranger:
@@ -186,6 +189,22 @@ func (m *Mesh) greet(now time.Duration) {
 			m.opened(nb)
 		}
 	}
+}
+
+// anotherBrings reports whether this site has already greeted a stranger of the same site, whose answer is large.
+func (m *Mesh) anotherBrings(now time.Duration, nb *neighbour) bool {
+	site := nb.node.site
+	if m.view.Absent < manyAbsent || now >= nb.upAt+bringLimit || site == nil || site == m.self.site || site.members > 0 {
+		return false
+	}
+	for a := range m.view.Mates() {
+		if a != m.view.Self && slices.ContainsFunc(a.peers, func(slot int32) bool { return m.nodes[slot].site == site }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(m.neighbours, func(other *neighbour) bool {
+		return other.node.site == site && !other.quiet && other.greeted && (other.heard || !nb.heard)
+	})
 }
 
 // turnOf is when a link that is back from a break may open. On a long path the one that was in the tree goes first.

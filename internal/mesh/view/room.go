@@ -1,6 +1,8 @@
 package view
 
 import (
+	"time"
+
 	"atoll/internal/data/wire"
 )
 
@@ -12,13 +14,23 @@ type Room struct {
 	Outgrown     bool  // its island's store is more than it could hold
 }
 
+// All copies grow together, so their sizes would come as one wave. Past fewKeepers, an island tells one in sizeGap on average.
+const (
+	fewKeepers = 40
+	sizeGap    = 100 * time.Millisecond
+)
+
 // AnnounceRoom is Announce for the advert's Room.
-func (m *Mesh) AnnounceRoom(r Room) {
-	if min(r.Disk, 0) != min(m.own.next.Room.Disk, 0) {
+func (m *Mesh) AnnounceRoom(now time.Duration, r Room) {
+	was := m.own.next.Room
+	m.own.next.Room = r
+	switch wait := time.Duration(len(m.view.Whole)-fewKeepers) * sizeGap; {
+	case r == was:
+	case min(r.Disk, 0) != min(was.Disk, 0):
 		m.own.changedUrgently()
-	}
-	if r != m.own.next.Room {
-		m.own.next.Room = r
+	case wait > 0 && r == Room{was.Memory, r.Disk, r.Stored, was.Keeps, was.Outgrown} && len(m.own.next.Notice) == 0:
+		m.own.issueAt = min(m.own.issueAt, now+time.Duration(m.rand.Int64N(int64(wait))))
+	default:
 		m.own.changed()
 	}
 }

@@ -46,7 +46,7 @@ func (n *Node) stepRoom() {
 		n.env.Log.Warn("the store is too large for this node's memory, so it will keep no copy", "room_mib", own.Memory>>20)
 	}
 	r.outgrown, n.keeping.policy.Outgrown = own.Outgrown, own.Outgrown
-	n.mesh.AnnounceRoom(own)
+	n.mesh.AnnounceRoom(n.steppedAt, own)
 	n.merger.Room = own.Memory
 	if r.gauge.RoomToSpool(size) {
 		n.replica.SpoolPast(merge.InMemory(own.Memory))

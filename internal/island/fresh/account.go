@@ -11,8 +11,13 @@ import (
 	"atoll/internal/mesh/view"
 )
 
-// AwaitAfter is how long a keeper may lack a merge's records before it says so, unless it is the host or has other news. Most merges are over by then.
-const AwaitAfter = time.Second
+const (
+	// AwaitAfter is how long a keeper may lack a merge's records before it says so, unless it is the host or has other news.
+	AwaitAfter = time.Second
+	// fewRecords are less than all keepers' adverts, which would only slow their merge further. It gets awaitFewAfter.
+	fewRecords    = 1024
+	awaitFewAfter = 5 * time.Second
+)
 
 // An Account is a node's word for all that it holds: nothing but what Epoch's host has, what another island
 // is handing over, and Beyond. It is part of the node's advert, so no node enters a view without it.
@@ -143,7 +148,7 @@ func (c *accounts) beyond() frontier.Frontier {
 }
 
 // Awaiting gives the keepers that lack records of earlier epochs, with those that each lacked when its merge began.
-// It may leave out other members than the host for AwaitAfter.
+// It may leave out other members than the host at first; see awaitsBriefly.
 func (b *Barrier) Awaiting(yield func(node string, records frontier.Frontier) bool) {
 	more := len(b.accounts.awaits) == 0 || yield(b.self, b.accounts.awaits)
 	for i := range b.accounts.others {
@@ -172,7 +177,7 @@ func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind b
 	b.accounts.awaits = next.Awaits
 	if next.Epoch == was.Epoch || !next.Epoch.None() && b.opening.Run().Has(was.Epoch) {
 		listed := next.Beyond.Union(was.Beyond.Intersect(held))
-		brief := len(was.Awaits) == 0 && now-b.accounts.lackedAt < AwaitAfter && !b.Carrying() && b.self != b.opening.Epoch.Host
+		brief := len(was.Awaits) == 0 && b.awaitsBriefly(now)
 		if slices.Equal(listed, was.Beyond) && next.Behind == was.Behind && slices.Equal(next.Alibi.Boots, was.Alibi.Boots) && (brief || slices.Equal(next.Awaits, was.Awaits)) &&
 			slices.Equal(next.Lost, was.Lost) && slices.Equal(next.Carried, was.Carried) && slices.EqualFunc(next.reminders, was.reminders, reminder.equal) {
 			return false
@@ -185,6 +190,15 @@ func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind b
 	b.hear(now)
 	b.review(now, now)
 	return true
+}
+
+// awaitsBriefly reports whether the island need not know yet that this node lacks a merge's records.
+func (b *Barrier) awaitsBriefly(now time.Duration) bool {
+	wait := AwaitAfter
+	if b.accounts.awaits.Len() <= fewRecords {
+		wait = awaitFewAfter
+	}
+	return now-b.accounts.lackedAt < wait && !b.Carrying() && b.self != b.opening.Epoch.Host
 }
 
 // unlisted is the part of held that the host may lack, but for what a side is handing over after a real split.

@@ -31,10 +31,11 @@ type Barrier struct {
 	losses   losses
 	wary     bool
 
-	reminders []reminder
-	reminded  [][]string        // see TakeReminded
-	carrying  frontier.Frontier // see Carry
-	carried   frontier.Frontier // that, of all members
+	reminders  []reminder
+	hostToldAt time.Duration     // when its account last had all of those
+	reminded   [][]string        // see TakeReminded
+	carrying   frontier.Frontier // see Carry
+	carried    frontier.Frontier // that, of all members
 
 	opening, last *epoch.Opening
 	early         Proof             // the latest of another epoch, since proofs can overtake the opening

@@ -19,6 +19,9 @@ type reminder struct {
 // maxEpochs keeps adverts small. Further reminders name only their node, which then excuses nothing without an alibi.
 const maxEpochs = 8
 
+// remindAfter is less than a node takes to restart and find out whether it is in a split.
+const remindAfter = MaxAge / 2
+
 // anyOf stands for the node in a reminder of a whole site. That lasts until no node is absent.
 func anyOf(site string) string { return "\x00" + site }
 
@@ -121,11 +124,29 @@ func (b *Barrier) heed(e lastEpoch) {
 	}
 }
 
-// dueReminders drops those that their nodes have had time to hear, and gives a copy of the rest.
+// dueReminders drops those that their nodes have had time to hear, and gives a copy of those that this node must tell.
+// The host's word will do while it is a member, since a node that returns gets its advert along with this one's.
+// It sees the same nodes leave, so it has remindAfter to say so.
 func (b *Barrier) dueReminders(now time.Duration) []reminder {
 	b.reminders = slices.DeleteFunc(b.reminders, func(m reminder) bool {
 		a := b.absent.byNode[m.node]
 		return a.back && now-a.backAt > alibiLife
 	})
-	return slices.Clone(b.reminders)
+	due := slices.Clone(b.reminders)
+	i := slices.IndexFunc(b.accounts.others, func(p posted) bool { return p.by.ID == b.opening.Epoch.Host })
+	if i < 0 {
+		return due
+	}
+	due = slices.DeleteFunc(due, func(m reminder) bool { return slices.ContainsFunc(b.accounts.others[i].reminders, m.toldBy) })
+	if len(due) == 0 {
+		b.hostToldAt = now
+	}
+	if now-b.hostToldAt < remindAfter {
+		return nil
+	}
+	return due
+}
+
+func (m reminder) toldBy(other reminder) bool {
+	return m.node == other.node && (m.boot == other.boot || other.boot == 0) && m.within(other.lastEpoch)
 }

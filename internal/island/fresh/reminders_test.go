@@ -38,3 +38,26 @@ func TestANodeThatKeepsCrashingLeavesFewReminders(t *testing.T) {
 		t.Errorf("the reminders are %v", g.reminders)
 	}
 }
+
+func TestAKeeperTellsOnlyTheRemindersThatItsHostDoesNot(t *testing.T) {
+	g := newRig(t)
+	m := reminder{"c0", 1, lastEpochOf(g.Following())}
+	tells := func(want bool, when string) {
+		t.Helper()
+		if g.Hold(g.now, g.holds, true, false); len(g.Account().reminders) > 0 != want {
+			t.Errorf("%s, it tells %v", when, g.Account().reminders)
+		}
+	}
+	g.hearFrom("a0", g.Following().Epoch, nil)
+	tells(false, "with none")
+	g.reminders = []reminder{m}
+	tells(false, "at first")
+	g.run(remindAfter)
+	tells(true, "when the host has not spoken")
+	v := withAccount(g.absent.view, "a0", Account{Epoch: g.Following().Epoch, reminders: []reminder{m}})
+	v.Absent = 1
+	g.SetView(g.now, v, nil)
+	tells(false, "when it has")
+	g.seeSplit(siteB)
+	tells(true, "when it has left")
+}

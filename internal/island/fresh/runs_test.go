@@ -3,6 +3,7 @@ package fresh
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
@@ -36,13 +37,17 @@ func TestAnAccountStandsWhileASmallSideIsTakenIn(t *testing.T) {
 }
 
 func TestAMergeThatLastsIsInTheAccount(t *testing.T) {
-	g, theirs := newRig(t), upTo(2, 40)
-	g.Hold(g.now, g.holds, true, false)
-	g.takeIn(theirs)
-	g.absent.view.Self.Standing = view.Ready
-	g.Hold(g.now, g.holds, true, false)
-	if g.Hold(g.now+AwaitAfter, g.holds, true, false); !slices.Equal(g.Account().Awaits, theirs) {
-		t.Errorf("it awaits %v", g.Account().Awaits)
+	for records, wait := range map[uint64]time.Duration{fewRecords: awaitFewAfter, fewRecords + 1: AwaitAfter} {
+		g, theirs := newRig(t), upTo(2, records)
+		g.Hold(g.now, g.holds, true, false)
+		g.takeIn(theirs)
+		g.absent.view.Self.Standing = view.Ready
+		if g.Hold(g.now, g.holds, true, false) || g.Hold(g.now+wait-ms, g.holds, true, false) {
+			t.Errorf("it says within %v that it awaits %d records", wait, records)
+		}
+		if g.Hold(g.now+wait, g.holds, true, false); !slices.Equal(g.Account().Awaits, theirs) {
+			t.Errorf("after %v it awaits %v", wait, g.Account().Awaits)
+		}
 	}
 }
 

@@ -38,6 +38,7 @@ type job struct {
 	conflicts  bool
 	noHistory  bool // its source has the states of its keys, and may lack losers
 	awaitsPull bool
+	sentUnmet  bool // before the node had met its lenders, so its floor may lack what they have
 	putOff     bool // by a Step that had done its share of reading
 	follow     bool // on a link: it is no job, but the word of askToFollow
 	hostAsked  bool // to end its overdue keys

@@ -143,6 +143,7 @@ func (f *Front) mayGoBack(now time.Duration, j *job) bool {
 	meshTime, lineage := f.MeshTime(now), f.Barrier.Following().Partial
 	b := bar{floorTime: f.lastRunEnded(now)}
 	if j.ops == nil && now-f.unmetAt >= floorWait { // see goesBack
+		j.sentUnmet = true
 		return false
 	}
 	if j.ops != nil && j.setSince(f.latestStamp(j, b.floorTime), f.servedState) {
@@ -153,7 +154,7 @@ func (f *Front) mayGoBack(now time.Duration, j *job) bool {
 
 // goesBack reports whether it bars the answer to a read. A key that has been set since is newer too.
 func (f *Front) goesBack(now time.Duration, j *job, res *result) bool {
-	return f.unmet && (j.read == nil || !j.read.Peek) && Debt{{Time: f.lastRunEnded(now)}}.bars(j, res)
+	return (f.unmet || j.sentUnmet) && (j.read == nil || !j.read.Peek) && Debt{{Time: f.lastRunEnded(now)}}.bars(j, res)
 }
 
 // lastRunEnded is startedAt on the mesh clock.

@@ -68,7 +68,8 @@ func (c *Client) nextEntries(ctx context.Context, key, after string, options ...
 const followPage = 500
 
 // Follow yields what [Client.NextEntries] would, and waits for more, until ctx ends or a read fails. That error comes last.
-// It waits out a merge, however long. To go on later, on any node, give it the last ID. "$" is the stream's present end.
+// It waits out a merge, however long, but ends with [ErrStale] if a split cuts one short. That error names an ID to go on from.
+// To go on later, on any node, give it the last ID. "$" is the stream's present end.
 func (c *Client) Follow(ctx context.Context, key, after string) iter.Seq2[StreamEntry, error] {
 	return func(yield func(StreamEntry, error) bool) {
 		for {

@@ -10,4 +10,6 @@
 
 **Test.** `TestATakeDoesNotWaitForARestartedHolderToCatchUp`. With little to catch up on, the first take came 0.44 s after the start in a trial of the same idea, and 0.82 s before.
 
+**A second way.** A later audit had one take refused at once, just as the holder joined. The record fits a take that was let go because too little was in reach, and found the holder in view when it ran. It now keeps that first answer, `NOSHARE` (`TestATakeKeepsItsAnswerIfAShareComesInReachJustBeforeItRuns`).
+
 **Left.** In a merge, a settlement still waits until the host has the other side's records, since those may have takes.

@@ -38,6 +38,7 @@ type Want struct {
 	until       time.Duration
 	parts       map[record.Holder]int64 // the shares that it is to come from; empty if they have too little
 	ready, done bool
+	short       bool // it became ready because too little was in reach
 }
 
 // Ready reports whether there is no more to wait for.
@@ -105,7 +106,7 @@ func (h *Host) review(now time.Duration, a *account) (woke bool) {
 		}
 		hopeless := func() bool { return (holding == nil || holding.first == w.first) && !h.awaitsSettlement(a, ledger) }
 		if !w.ready && (covered && (len(w.parts) > 0 || w.units == 0 || hopeless()) || now >= w.until) {
-			w.ready, woke = true, true
+			w.ready, w.short, woke = true, len(w.parts) == 0 && hopeless(), true
 		}
 	}
 	open := len(a.wants) > 0

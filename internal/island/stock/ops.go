@@ -64,7 +64,7 @@ func (h *Host) take(ledger *record.Ledger, w *Want) record.Status {
 			ledger.Move(holder, h.origin, -units)
 		}
 		return record.Applied
-	case usable >= w.units || h.awaitsSettlement(w.account, *ledger):
+	case !w.short && (usable >= w.units || h.awaitsSettlement(w.account, *ledger)):
 		return record.Ungranted
 	}
 	return record.NoShare

@@ -139,10 +139,11 @@ func (g *fullGenerator) faults() {
 	g.Shuffle(len(during), func(i, j int) { during[i], during[j] = during[j], during[i] })
 
 	at := g.between(6, 10)
-	g.split(at, g.halves())
+	first := g.halves(nil)
+	g.split(at, first)
 	at += g.between(24, 34)
 	if g.oneIn(2) {
-		g.split(at, g.branch(1+g.IntN(len(g.s.Sites)-1)))
+		g.split(at, g.halves(first))
 		at += g.between(8, 16)
 	}
 	g.add(at, Event{Do: DoHeal})
@@ -171,11 +172,11 @@ func (g *fullGenerator) branch(top int) []string {
 	return names
 }
 
-// halves is the branch that is nearest to half the sites.
-func (g *fullGenerator) halves() (best []string) {
+// halves is the branch that is nearest to half the sites, of all but one.
+func (g *fullGenerator) halves(except []string) (best []string) {
 	uneven := func(side []string) float64 { return math.Abs(float64(2*len(side) - len(g.s.Sites))) }
 	for top := 1; top < len(g.s.Sites); top++ {
-		if side := g.branch(top); uneven(side) < uneven(best) {
+		if side := g.branch(top); uneven(side) < uneven(best) && !slices.Equal(side, except) {
 			best = side
 		}
 	}

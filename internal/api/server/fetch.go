@@ -21,12 +21,17 @@ import (
 // Reads are sent in order and ahead of their turn, once every earlier write has
 // its outcome; but see earlyReads. Fetches may land in any order, so a key is in one at a time: its
 // next read starts after the last has ended, and cannot go back.
+//
+// A few hot keys would so cut a backlog into small fetches, a round trip apart. So once a read has had to wait for its key,
+// none is sent until all have landed. The backlog then goes as one round, in which the reads of a key share its fetch.
 type fetcher struct {
 	earlyReads
 	asked     int               // calls at the front that need no further fetch
 	gathering *fetch            // the one being put together
 	airborne  []*fetch          // sent, and not yet collected
-	fetching  map[uint64]*fetch // the one of those that has a key, by its hash; see awaitsFetch
+	fetching  map[uint64]*fetch // the one of those that has a key, by its hash; see fetchOf
+	earlier   int               // so many of them are from before this round
+	jammed    bool              // a read waits for its key
 	reserved  int               // the most that unanswered fetches can bring
 }
 
@@ -97,6 +102,8 @@ func (c *conn) fetchFirst(k *call) bool {
 }
 
 func (c *conn) askAll() {
+	c.earlier = len(c.airborne)
+	c.jammed = c.jammed && c.earlier > 0
 	for c.scout(); c.asked < len(c.queue) && c.askFor(&c.queue[c.asked]); {
 		c.asked++
 	}
@@ -139,8 +146,17 @@ func (c *conn) gather(k *call) bool {
 		len(f.read.Keys)+len(keys) > requestOps || f.keyBytes > requestBytes) {
 		c.dispatch()
 	}
-	if c.asked > 0 && (c.awaitsFetch(keys) || c.gathering == nil && c.reserved >= c.share(maxQueuedBytes)) {
-		return false
+	if c.asked > 0 {
+		if c.jammed {
+			return false
+		}
+		if f := c.fetchOf(keys); f != nil {
+			c.jammed = alone || !c.shareFetch(k, f, keys)
+			return !c.jammed
+		}
+		if c.gathering == nil && c.reserved >= c.share(maxQueuedBytes) {
+			return false
+		}
 	}
 	if c.gathering == nil {
 		f := spareFetches.Get().(*fetch)
@@ -167,12 +183,28 @@ func sameButForCount(a, b store.Part) bool {
 	return a == b
 }
 
-func (f *fetch) asksFor(key []byte) bool {
-	return slices.ContainsFunc(f.read.Keys, func(asked []byte) bool { return string(asked) == string(key) })
+// shareFetch has f answer k too, if that is a plain read of one value and f is of this round.
+func (c *conn) shareFetch(k *call, f *fetch, keys [][]byte) bool {
+	plain := len(keys) == 1 && k.picks == nil && k.cmd.history == nil && !k.atomic()
+	bringsValues := !f.closed && !f.read.Conflicts && f.read.Queries == nil && (!f.read.Presence || k.cmd.counts)
+	if !plain || !bringsValues || !slices.Contains(c.airborne[c.earlier:], f) {
+		return false
+	}
+	place := f.placeOf(keys[0])
+	if place >= 0 {
+		k.fetch, k.first, k.end = f, place, place+1
+		f.calls++
+	}
+	return place >= 0
 }
 
-// awaitsFetch reports whether one of the keys is in the air. Comparing a few costs less than listing them.
-func (c *conn) awaitsFetch(keys [][]byte) bool {
+// placeOf is -1 for a key that f does not ask for.
+func (f *fetch) placeOf(key []byte) int {
+	return slices.IndexFunc(f.read.Keys, func(asked []byte) bool { return string(asked) == string(key) })
+}
+
+// fetchOf finds a fetch in the air that has one of the keys, or gives nil. Comparing a few costs less than listing them.
+func (c *conn) fetchOf(keys [][]byte) *fetch {
 	const fewPairs = 32
 	first, unlisted := len(c.airborne), 0
 	for first > 0 && !c.airborne[first-1].listed {
@@ -181,8 +213,8 @@ func (c *conn) awaitsFetch(keys [][]byte) bool {
 	}
 	for _, f := range c.airborne[first:] {
 		if unlisted*len(keys) <= fewPairs {
-			if slices.ContainsFunc(keys, f.asksFor) {
-				return true
+			if slices.ContainsFunc(keys, func(key []byte) bool { return f.placeOf(key) >= 0 }) {
+				return f
 			}
 			continue
 		}
@@ -193,7 +225,12 @@ func (c *conn) awaitsFetch(keys [][]byte) bool {
 			c.fetching[hashKey(key)] = f
 		}
 	}
-	return len(c.fetching) > 0 && slices.ContainsFunc(keys, func(key []byte) bool { return c.fetching[hashKey(key)] != nil })
+	for i := 0; i < len(keys) && len(c.fetching) > 0; i++ {
+		if f := c.fetching[hashKey(keys[i])]; f != nil {
+			return f
+		}
+	}
+	return nil
 }
 
 // dispatch hands the fetch being put together to the backend.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -154,6 +155,30 @@ func TestReadsFlyTogetherButAKeyFliesOnce(t *testing.T) {
 	f.answer(first)
 	f.answer(f.nextRead("a"))
 	c.expect("1", "+PONG", "[nil 1]", "nil", "1")
+}
+
+// Each round trip would otherwise bring only the reads up to the next one of the hot key.
+func TestAHotKeyDoesNotCutABacklogOfReadsIntoRoundTrips(t *testing.T) {
+	f := startCache(t, Config{Timeout: time.Minute})
+	f.dial().script("SET hot 1", "+OK")
+	c := f.dial()
+	c.send("GET hot")
+	first := f.nextRead("hot")
+	var reads, replies []string
+	for i := range requestOps {
+		reads, replies = append(reads, "GET hot", fmt.Sprint("GET ", i%10)), append(replies, "1", "nil")
+	}
+	reads, replies = append(reads, "GET hot", "GET last"), append(replies, "1", "nil")
+	f.stall()
+	c.send(append(reads, "SET after 1")...)
+	f.awaitOps(1) // so all the reads are in the queue
+	f.answer(first)
+	backlog := <-f.reads
+	last := f.nextRead("last")
+	f.answer(last)
+	f.answer(backlog)
+	f.resume()
+	c.expect(slices.Concat([]string{"1"}, replies, []string{"+OK"})...)
 }
 
 func TestFetchesKeepTheirPlaceAmongWrites(t *testing.T) {

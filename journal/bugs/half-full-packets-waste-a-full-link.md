@@ -1,11 +1,15 @@
-# Half-full packets waste a full link (open)
+# Half-full packets wasted a full link
 
-**How it showed.** `TestFarWritersPastTheirLinkAreRefusedAtOnce/30ms/2` wants 1,530 writes a second, nine tenths of what its link carries. After the changes of release 0.6.0 its seed gave 1,484.
+**How it showed.** `TestFarWritersPastTheirLinkAreRefusedAtOnce/30ms/2` wants 1,530 writes a second, nine tenths of what its link carries. Its seed gave 1,484, and the row was made an expected failure.
 
-**It is not new.** Over seeds 1 to 24, this code saves 1,484 to 1,695 a second, and 0.5.0 saves 1,513 to 1,659. Each is under the limit on two seeds. Unrelated changes have made seed 1 one of those.
+**Cause.** A keeper whose credit had run out looked again at each step, so every write left as soon as its own bytes were paid for. That made 1,500 bundles a second of one write each, with 26 bytes of header, in 750 half-full packets.
 
-**Cause.** When credit holds the queue on the path, writes leave in half-full packets: 760 a second, where 400 would do.
+**Fix.** In an overload, credit that has run out gathers for 5 ms before more bulk work leaves (`order/send.go`). There are then 420 bundles a second. Over seeds 1 to 24 the link carries 1,609 to 1,728 writes, with a mean of 1,666. It was 1,484 to 1,695, with a mean of about 1,595. The row is strict again.
 
-**Tried.** Three rules for gathering writes left the mean of 24 seeds at about 1,595. The last is [the patch](half-full-packets-waste-a-full-link.patch). It passes seed 1 and fails seed 10, so it would only have hidden the fault.
+At round trips of 90 and 200 ms it gains 9%.
 
-**The test** keeps its limit and its seed. In that one row of four, the rate is an expected failure, and its other checks still count. Judging the mean of several seeds would have passed, but is looser.
+**Left.** At 600 ms the same rule carried 7% more, but the feed's way was then full too. Its queue swung up to 190 kB, and a small writer waited 2 s, against 0.8. So paths of 300 ms or more do not gather.
+
+Gathering outside an overload slowed a bulk writer by about 6% over eight seeds, so it is not done.
+
+**Wrong guess.** That the link should gather them. Three such rules left the mean where it was, and a fourth on top of the fix lowered it by 35.

@@ -121,12 +121,7 @@ func TestFarWritersPastTheirLinkAreRefusedAtOnce(t *testing.T) {
 					uncertain += first.uncertain + second.uncertain
 					t.Logf("%d + %d saved a second; %d uncertain; refusals after %v; the small writer waited %v and had %d refused",
 						first.saved/5, second.saved/5, uncertain, refusal, small.waits.Percentile(99), small.refused)
-					unfilled := saved < carries*9/10
-					if roundTrip < 100*time.Millisecond && times == 2 { // see journal/bugs/half-full-packets-waste-a-full-link.md
-						b.expectFailure(unfilled, "the link carried %d writes a second, of %d", saved, carries)
-						unfilled = saved < carries*8/10 // only the known shortfall is expected
-					}
-					if unfilled || min(first.saved, second.saved)/5 < saved*4/10 || uncertain > saved*8/1000 || refusal > 100*time.Millisecond || small.refused > 0 {
+					if saved < carries*9/10 || min(first.saved, second.saved)/5 < saved*4/10 || uncertain > saved*8/1000 || refusal > 100*time.Millisecond || small.refused > 0 {
 						t.Error("the link was not shared, or the excess not refused at once")
 					}
 

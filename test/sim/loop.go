@@ -30,7 +30,8 @@ type loop struct {
 	pacer  node.Pacer
 
 	socket []packet
-	sends  []appSend // in the apps' sockets
+	sends  []appSend                // in the apps' sockets
+	readAt map[uint32]time.Duration // when each connection was last read
 	inbox  []func()
 	outbox []func()
 
@@ -64,10 +65,14 @@ type appSend struct {
 	keys int
 	read bool   // a node's reads share a connection, so those that wait together are one pipeline
 	do   func() // on the loop; nil if the app port answers from the store
+
+	// If a write names its connection, it is read with any earlier one of that which was still waiting when it came.
+	connection uint32
+	arrived    time.Duration
 }
 
 func (m *Machine) startLoop() {
-	l := &loop{meter: meter{m: m}, p: m.process, thread: m.pool.thread(m.nice), next: forever, passedAt: m.w.now}
+	l := &loop{meter: meter{m: m}, p: m.process, thread: m.pool.thread(m.nice), next: forever, passedAt: m.w.now, readAt: map[uint32]time.Duration{}}
 	l.views, l.store = m.Node.Work()
 	for i := range l.lanes {
 		l.lanes[i] = m.pool.thread(m.nice)
@@ -88,6 +93,7 @@ func (l *loop) receive(from netip.AddrPort, data []byte) {
 }
 
 func (l *loop) fromApp(s appSend) {
+	s.arrived = l.m.w.now
 	l.sends = append(l.sends, s)
 	l.wake()
 }
@@ -127,8 +133,9 @@ func (l *loop) turn() time.Duration {
 func (l *loop) serveApps() {
 	for read := false; len(l.sends) > 0 && l.owed < appsTurn; l.sends = l.sends[1:] {
 		s := l.sends[0]
-		if !s.read || !read {
+		if shares := s.read && read || s.connection != 0 && s.arrived <= l.readAt[s.connection]; !shares {
 			l.add(AppSend, 1)
+			l.readAt[s.connection] = l.m.w.now
 		}
 		read = read || s.read
 		if l.add(AppKey, float64(s.keys)); s.do != nil {

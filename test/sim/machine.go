@@ -244,16 +244,18 @@ func (m *Machine) receive(from netip.AddrPort, packet []byte) {
 
 // Write hands the node a request, as its app server would.
 func (m *Machine) Write(r *order.Request) {
-	m.fromApp(appSend{keys: len(r.Ops)}, func() {
-		began, watched := m.w.now, *r
-		watched.Deadline, watched.Done = m.Clock()+commandLimit, func(o order.Outcome) {
-			if o.Fate == order.Saved && !m.w.Unjudged {
-				m.noteSaved(began, r.Ops, o)
-			}
-			r.Done(o)
+	m.fromApp(appSend{keys: len(r.Ops)}, func() { m.submit(r) })
+}
+
+func (m *Machine) submit(r *order.Request) {
+	began, watched := m.w.now, *r
+	watched.Deadline, watched.Done = m.Clock()+commandLimit, func(o order.Outcome) {
+		if o.Fate == order.Saved && !m.w.Unjudged {
+			m.noteSaved(began, r.Ops, o)
 		}
-		m.Node.Write(m.Clock(), &watched)
-	})
+		r.Done(o)
+	}
+	m.Node.Write(m.Clock(), &watched)
 }
 
 // planStep steps the node after all else that happens at this instant.

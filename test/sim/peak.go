@@ -17,18 +17,20 @@ const (
 	retryAfter = 10 * time.Millisecond
 	// Each node gets its reads as one pipeline this often, as in a drill.
 	burstEvery = 10 * time.Millisecond
-	// A write is given up after patience, as in a drill.
-	patience = 10 * time.Second
+	// A drill gives a write up after so long.
+	drillPatience = 10 * time.Second
 )
 
 // A Peak offers a scenario's own writes, open-loop, beside the clients whose
 // answers are checked. It shows what the protocol and the network make of a
 // load, and after Charge what the processors do.
 type Peak struct {
-	Rate               float64  // writes a second; it may be changed
-	Waits              []Wait   // of the writes that have ended
-	Spare              *Machine // gets no new writes
-	Connections        int      // the most to one node; with 0 each write has its own
+	Rate               float64       // writes a second; it may be changed
+	Waits              []Wait        // of the writes that have ended
+	Spare              *Machine      // gets no new writes
+	Connections        int           // the most to one node; with 0 each write has its own
+	Patience           time.Duration // after which a write is not tried again
+	Ports              bool          // nodes refuse writes in an overload, as their app ports would
 	Saved              int
 	Refused, Uncertain int // answers
 	GivenUp            int // writes, for want of patience or as increments in doubt
@@ -43,12 +45,13 @@ type Peak struct {
 	owed     float64
 	sessions uint32
 	pools    map[*process][]*connection
+	ports    map[*process]*port
 }
 
 // StartPeak begins the load, which lasts until the World is quiet.
 func (w *World) StartPeak() (*Peak, error) {
 	keys, err := load.NewKeys(w.scenario.Load.Classes, len(w.scenario.Sites))
-	p := &Peak{Rate: w.scenario.Load.WritesPerS, w: w, keys: keys, pools: map[*process][]*connection{}}
+	p := &Peak{Rate: w.scenario.Load.WritesPerS, Patience: drillPatience, w: w, keys: keys, pools: map[*process][]*connection{}, ports: map[*process]*port{}}
 	if err == nil {
 		p.tick()
 	}
@@ -164,7 +167,7 @@ func (o *offered) attempt() {
 	}
 	switch m := o.at; {
 	case !m.Running() || m.Node.Hopeless() && m.loop == nil || o.w.quiet: // left out, as in a drill
-	case o.w.now-o.due > patience:
+	case o.w.now-o.due > o.Patience:
 		o.GivenUp++
 		o.end()
 	case o.op.Cond == record.IfEqual:
@@ -194,9 +197,14 @@ func (o *offered) compare(ready func(func())) {
 
 func (o *offered) write(op record.Op) {
 	ready := o.conn.expect()
-	o.at.Write(&order.Request{Ops: []record.Op{op}, Session: o.conn.session, Done: func(outcome order.Outcome) {
+	r := &order.Request{Ops: []record.Op{op}, Session: o.conn.session, Done: func(outcome order.Outcome) {
 		ready(func() { o.answered(outcome.Fate) })
-	}})
+	}}
+	if o.Ports {
+		o.throughPort(o.at, r)
+	} else {
+		o.at.Write(r)
+	}
 }
 
 func (o *offered) answered(fate order.Fate) {

@@ -26,6 +26,7 @@ var (
 	hurry      = flag.Bool("hurry", false, "for -cores: pass quickly over the middle of each split; see Peak.Hurry")
 	writeRate  = flag.Float64("writes", 0, "for -cores: writes a second, in place of the scenario's")
 	readRate   = flag.Float64("reads", 0, "for -cores: reads a second, likewise")
+	poolSize   = flag.Int("pool", 0, "for -cores: apps share this many connections to each node, whose port refuses writes in an overload")
 )
 
 // afterSplit is how long -hurry plays a split's start.
@@ -118,6 +119,7 @@ func TestProcessorFigures(t *testing.T) {
 	until := cmp.Or(*playUntil, sc.Duration)
 	events := slices.DeleteFunc(sc.Events, func(e scenario.Event) bool { return e.At < *playFrom || e.At >= until })
 	w, p := startCharged(t, sc, *firstSeed, processors)
+	p.Connections, p.Ports = *poolSize, *poolSize > 0
 	w.use(warmUp)
 	stages, all := make([]stage, len(events)+1), tally{}
 	stageAt := func(at time.Duration) *stage {

@@ -8,11 +8,12 @@ import (
 
 	"atoll/internal/api/meter"
 	"atoll/internal/data/record"
+	"atoll/internal/island/credit"
 	"atoll/internal/island/order"
 )
 
-// refusalPause holds back an overloaded node's refusals. An app that retries at once then comes less often, and refusals share a send.
-const refusalPause = 50 * time.Millisecond
+// oneGo is the time within which input counts as sent together.
+const oneGo = 50 * time.Millisecond
 
 // firstGuess is how far a burst of input may start from its share; see findShare.
 const firstGuess = 4
@@ -29,8 +30,8 @@ type admission struct {
 	open, heavyOpen atomic.Int64 // bytes of unanswered writes
 	heavy           atomic.Int64 // connections
 
-	overloadedUntil atomic.Int64
-	usualOffer      atomic.Int64 // the mean of portion.offered, over the latest writes
+	intake     credit.Intake
+	usualOffer atomic.Int64 // the mean of portion.offered, over the latest writes
 
 	rota
 }
@@ -44,6 +45,8 @@ type portion struct {
 	awaited    bool // it has waited for all its answers before, so it sends pipelines
 	last       int  // the cost of its latest write
 	written    int  // and of all that have been answered
+
+	endings credit.Endings // that the intake has yet to hear of
 
 	offered   float64 // bytes of writes in an overload, halved each second
 	offeredAt time.Duration
@@ -64,6 +67,10 @@ func (c *conn) cost(k *call) int {
 // tellOpen brings the node's totals up to date.
 func (c *conn) tellOpen() {
 	a, p := &c.server.admission, &c.portion
+	if p.endings.Writes > 0 {
+		a.intake.Note(c.now, p.endings, c.server.backend.Status().Epoch)
+		p.endings = credit.Endings{}
+	}
 	heavy := p.open > order.BulkBytes || p.heavy && (c.paused || len(c.pieces) > 0) || p.open > 0 && c.outruns()
 	if p.open == p.told && heavy == p.heavy {
 		return
@@ -107,8 +114,20 @@ func (c *conn) settleWrite(k *call) {
 	p := &c.portion
 	p.open, p.written, c.queuedWrites = p.open-k.cost, min(p.written+k.cost, maxQueuedBytes), c.queuedWrites-1
 	p.awaited = p.awaited || p.open == 0 && !c.paused && len(c.pieces) == 0
-	if f := k.flight; f != nil && f.landed.Load() {
-		c.noteFate(k, &f.outcome)
+	landed := k.flight != nil && k.flight.landed.Load()
+	if landed {
+		c.noteFate(k, &k.flight.outcome)
+	}
+	p.endings.Add(k.cost, landed && k.flight.outcome.Fate == order.Saved, c.now-k.arrived, c.server.hold)
+	k.cost = 0
+}
+
+// settleLanded makes room for other writes, while the replies to these wait behind a refusal.
+func (c *conn) settleLanded() {
+	for i := range c.queue[:c.passed] {
+		if k := &c.queue[i]; k.cost > 0 && k.flight != nil && k.flight.landed.Load() {
+			c.settleWrite(k)
+		}
 	}
 }
 
@@ -122,7 +141,7 @@ func (c *conn) pace() record.Pace {
 	case c.slowable():
 		return record.Yielding
 	case c.received > shortPipeline && c.waiting+p.open > p.allowed: // it may need all its time
-	case p.last > order.BulkBytes || c.heard-c.began < refusalPause: // a large value, or a pipeline
+	case p.last > order.BulkBytes || c.heard-c.began < oneGo: // a large value, or a pipeline
 		return record.Yielding
 	}
 	return record.Steady
@@ -139,15 +158,15 @@ func (c *conn) excess(k *call) (refused bool, at time.Duration) {
 	}
 	// Light connections can overload an island too, if they are many. Then only those far below the usual one are spared.
 	allowed := c.server.backend.Allowance()
-	if !allowed.Overloaded && c.now >= time.Duration(a.overloadedUntil.Load()) || c.slowable() {
+	if !a.intake.Overloaded(c.now, allowed.Overloaded) || c.slowable() {
 		return false, 0
 	}
+	c.tellOpen() // this turn may stand aside before it ends, and the next connection must not take the same room
 	p.offered, p.offeredAt = p.offered*math.Exp2((p.offeredAt-c.now).Seconds())+float64(k.cost), c.now
 	usual := a.usualOffer.Add((int64(p.offered) - a.usualOffer.Load()) / 16)
-	if refused = int(a.open.Load()-int64(bit(!p.heavy))*a.heavyOpen.Load())+p.open-p.told > allowed.Bytes && (p.open > 0 || int64(p.offered) > usual/4); refused {
-		a.overloadedUntil.Store(int64(c.now + c.server.hold/4))
-	}
-	return refused, c.now + refusalPause
+	open := int(a.open.Load() - int64(bit(!p.heavy))*a.heavyOpen.Load())
+	refused = open > a.intake.Window(allowed.Bytes) && (p.open > 0 || int64(p.offered) > usual/4)
+	return refused, c.now + a.intake.Count(c.now, refused)
 }
 
 // takeWrite puts a write in the queue, or its refusal.

@@ -105,6 +105,7 @@ func (c *conn) reweigh(k *call, delta int) {
 // answerLate writes out a run as fast as the client takes it, and reports whether that is all.
 func (c *conn) answerLate(k *call) bool {
 	if c.now < k.run.due {
+		c.settleLanded()
 		c.wakeBy(k.run.due)
 		return false
 	}

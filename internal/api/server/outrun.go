@@ -70,7 +70,7 @@ func (c *conn) shedsExcess(k *call) bool {
 		a.newest.Store(c.id)
 		a.fullAt.Store(int64(c.now))
 	}
-	open, starved := int(a.open.Load())+p.open-p.told, p.open > 0 && c.unstartedFor(k) > refusalPause
+	open, starved := int(a.open.Load())+p.open-p.told, p.open > 0 && c.unstartedFor(k) > oneGo
 	if starved || open > p.allowed*3/4 {
 		a.fullAt.Store(int64(c.now))
 	}

@@ -179,6 +179,7 @@ func New(cfg Config, backend Backend) (*Server, error) {
 		conns: map[int64]*conn{}, held: map[*conn]want{},
 	}
 	s.FollowUsers()
+	s.admission.intake.Life = s.hold
 	s.scripts.room = scriptRoom(cfg.Memory)
 	s.slow.micros.Store(defaultSlow.Microseconds())
 	s.slow.length.Store(defaultSlowLength)

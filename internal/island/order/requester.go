@@ -91,6 +91,7 @@ type call struct {
 	ordinary, bulk bool // as it came, and as it went
 	behind         int  // so many ordinaryBytes
 	place
+	tally  tally   // the window's, as it left
 	coming *Coming // when it was encoded
 }
 

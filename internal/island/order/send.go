@@ -22,6 +22,8 @@ const (
 	drainTime, fewWrites = 300 * time.Millisecond, 32
 	// A backlog has as many writes on their way as came in flightSpan, and enough more to cross its path at drainSpeed times their rate.
 	flightSpan, drainSpeed = 400 * time.Millisecond, 4
+	// On a longer path credit comes too late to hold both ways of a link nearly full, so requests keep the slack of their headers.
+	longestGathering = 300 * time.Millisecond
 	// These bound what is on its way, whatever the credit.
 	maxSentRequests, maxSentBytes = epoch.MaxGaps, 512 << 10
 )
@@ -41,6 +43,9 @@ type sender struct {
 	unmerged   frontier.Frontier // the Route's
 
 	ordinaryBytes int // sent so far, by Cost
+	window        sendWindow
+	// In an overload, credit that has run out gathers for a moment. Or each write would leave alone, and its headers would take a tenth of a full link.
+	gatherUntil time.Duration
 }
 
 func (q *Requester) postponeAsking(now time.Duration) {
@@ -178,10 +183,16 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 	merging := !hostHolds.Covers(q.Replica.Seen())
 	for s.open < maxSentRequests && s.bytes < maxSentBytes {
 		c := q.waiting.next(q.demand.overloaded)
-		if c == nil || c.ordinary && q.flightIsFull(now) {
+		if c == nil || c.ordinary && q.flightIsFull(now) || q.windowIsFull(c) {
 			break
 		}
+		if !c.ordinary && now < q.gatherUntil {
+			return q.gatherUntil
+		}
 		if wait := q.Credit.Wait(c.size, c.ordinary, c.large() && !q.demand.overloaded && !c.pressed(now)); wait > 0 {
+			if q.demand.overloaded && q.roundTrip < longestGathering {
+				q.gatherUntil = now + mostBatchGap
+			}
 			return now + max(wait, mostBatchGap)
 		}
 		q.waiting.take(c)
@@ -226,6 +237,7 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 	if c.behind = q.ordinaryBytes; c.ordinary {
 		q.ordinaryBytes += c.size
 	}
+	q.window.send(c)
 	c.sentAt, s.calls, s.open, s.bytes = now, append(s.calls, c), s.open+1, s.bytes+len(c.encoded)
 }
 

@@ -13,3 +13,7 @@
 | 10211539 | The model's own version fell | Another island's chore brought back the ranks of a freed key. The product's floor already covers that. |
 
 `TestHistoriesThatOnceDiffered` runs these.
+
+**Seed 13040039 still differs.** An increment had expired on its island, and a second island's renewal showed it again. A third had already archived that renewal as a loser, and so takes the increment for ended. It was then never listed. Now a store that has shown it keeps it as an orphan (`State.Unrenewed`, `TestARenewedIncrementIsListedThoughItsRenewalHasGoneToTheHistory`). The third island lists it only once it has that store's record, and the model lists it at once.
+
+**A property test found one more:** `TestAPinnedKeysVersionRisesAndNamesOneValue`. Two islands had marked one cell as ended, and the join took the mark of the one that had not archived a late increment. So the value showed again until the next end, under the same version. A mark that follows a late cell now outranks an ordinary one, and its notice is in the version (`TestAnotherIslandsEndChangesNoValueUnderOneVersion`).

@@ -93,7 +93,7 @@ A stock's corrections stopped just short of the size at which its commands are r
 Two differences from the model are on purpose, and the explorer allows them (`test/lives/compare.go`):
 
 - No read has a clock, so a value that loses before its end is logged is a conflict. No host logs a loser's end.
-- A loser's timers go to the history with it. Another island's increments of that life, which had expired there, are then not listed.
+- A loser's timers go to the history with it. Another island's increments of that life, which had expired there, are then not listed, unless some island has shown them.
 
 ## Cost
 

@@ -140,8 +140,9 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling, ok 
 			continue
 		}
 		var shown []Sibling
+		late := false
 		for cell := range v.cellsOf(l) {
-			if cell.shows() {
+			if late = late || Due(l.timer.deadline, cell.Stamp); cell.shows() {
 				shown = append(shown, *cell.Sibling)
 			}
 		}
@@ -160,6 +161,7 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling, ok 
 				hidden = append(hidden, cell.Clone().losing(v.victor(), outranked))
 			}
 			siblings[at] = cell.marked(l.timer.deadline, dot)
+			siblings[at].life.end.marks += flag(late, 1)
 		}
 	}
 	return s.with(dot, siblings...), hidden, true

@@ -334,3 +334,18 @@ func TestAVersionDoesNotFallWhenAnotherHostFreesAnEndedLife(t *testing.T) {
 		t.Errorf("it has gone from %s at %s to %s at %s", show(south.state), south.state.Version(), show(after), after.Version())
 	}
 }
+
+// A host must look again if the cells of a count that was written past its deadline have different notices.
+func TestAnotherIslandsEndChangesNoValueUnderOneVersion(t *testing.T) {
+	north, south, west := newHost(3), newHost(2), newHost(1)
+	north.do(minute(0), set("40"))
+	south.state = north.state
+	north.live([]timedOp{{1, expireAt(minute(2))}}, 1)
+	south.do(minute(3), incr(2))
+	west.state = record.Join(north.state, south.state)
+	north.runTo(record.Clock{Now: minute(4)})
+	west.runTo(record.Clock{Now: minute(4)})
+	if after := record.Join(west.state, north.state); show(after) != show(west.state) && after.Version() == west.state.Version() {
+		t.Errorf("version %s is both %s and %s", after.Version(), show(west.state), show(after))
+	}
+}

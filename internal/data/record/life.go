@@ -42,7 +42,7 @@ const (
 // An end is a host's mark on a cell. It says only that a deadline has passed, and so beats no renewal.
 // It is the one part of a sibling that changes under the same dot. So whatever replaces the cell takes the mark along.
 type end struct {
-	marks    uint64       // how often the cell has been marked. A join keeps the last mark
+	marks    uint64       // rises with each mark, and a join keeps the last. It is even if the life had a cell from past its deadline
 	notice   frontier.Dot // the record that made this one
 	deadline int64        // of the cell's life, or archived
 }
@@ -57,6 +57,14 @@ func (l *life) did(d deed) bool  { return l != nil && l.last == d }
 // orNone lets a caller read the fields of a life that may be nil.
 func (l *life) orNone() *life { return cmp.Or(l, &noLife) }
 
+// decidingNotice is zero unless the value depends on which record made the mark; see hasEnded. Two islands' ends otherwise have one version.
+func (e end) decidingNotice() frontier.Dot {
+	if e.marks%2 != 0 {
+		return frontier.Dot{}
+	}
+	return e.notice
+}
+
 // markedLaterThan compares two copies of one cell's life.
 func (l *life) markedLaterThan(other *life) bool {
 	if !l.isMarked() {
@@ -69,7 +77,7 @@ func (l *life) markedLaterThan(other *life) bool {
 // marked is s with one more mark. A text goes, since any renewal has a copy.
 func (s Sibling) marked(deadline int64, notice frontier.Dot) Sibling {
 	l := *s.life.orNone()
-	l.end = end{l.end.marks + 1, notice, deadline}
+	l.end = end{(l.end.marks + 1) | 1, notice, deadline}
 	if s.life = &l; s.base.isText() {
 		s.base.value = nil
 	}

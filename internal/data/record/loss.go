@@ -66,6 +66,24 @@ func (v *view) losing() (losers []Sibling) {
 	return losers
 }
 
+// Unrenewed lists the cells that a renewal had brought back in s, and that have lost with it in a later state.
+// If the renewal has gone to the history there, they pass for ended, and are not Losing.
+func (s State) Unrenewed(later State) (losers []Sibling) {
+	if len(s.siblings) < 2 || !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.life.isMarked() }) {
+		return nil
+	}
+	for _, was := range s.view().cells {
+		if !was.shows() || !was.Sibling.life.isMarked() {
+			continue
+		}
+		v := later.fullView()
+		if slices.ContainsFunc(v.cells, func(c cell) bool { return c.Dot == was.Dot && c.beaten && !c.runs() }) {
+			losers = append(losers, was.losing(v.victor(), outranked))
+		}
+	}
+	return losers
+}
+
 // Is reports whether s and t are one loser. A dot alone may also be that of the dismissal which a restore made.
 func (s *Sibling) Is(t Sibling) bool { return s.Dot == t.Dot && s.base.id() == t.base.id() }
 

@@ -60,7 +60,7 @@ func (s State) SameVersion(t State) bool {
 			return a.sameVersion(b)
 		}
 		x, y := a.life.orNone().end, b.life.orNone().end
-		return a.Dot == b.Dot && x.marks == y.marks && x.deadline == y.deadline
+		return a.Dot == b.Dot && x.marks == y.marks && x.deadline == y.deadline && x.decidingNotice() == y.decidingNotice()
 	}
 	return s.Version() == t.Version()
 }
@@ -167,7 +167,11 @@ func (s *Sibling) place(top *base) string {
 	if own := s.top(); own.compare(top) != 0 {
 		text = appendSorting(text[:0], uint64(own.stamp), uint64(own.dot.Origin), own.dot.Seq, uint64(own.branch))
 	}
-	return string(appendSorting(text, l.step, s.increments(), uint64(s.Dot.Origin), s.Dot.Seq, l.end.marks, uint64(l.end.deadline)))
+	text = appendSorting(text, l.step, s.increments(), uint64(s.Dot.Origin), s.Dot.Seq, l.end.marks, uint64(l.end.deadline))
+	if notice := l.end.decidingNotice(); notice != (frontier.Dot{}) {
+		text = appendSorting(text, uint64(notice.Origin), notice.Seq)
+	}
+	return string(text)
 }
 
 // appendSorting gives each number in hexadecimal, after one digit for its length.

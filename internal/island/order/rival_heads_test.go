@@ -53,6 +53,14 @@ func TestAHeadWithNoMemberLeftGivesNoDeadline(t *testing.T) {
 	}
 }
 
+// Site b archives the renewal before it hears of c's increment, which has ended there.
+func TestARenewedIncrementIsListedThoughItsRenewalHasGoneToTheHistory(t *testing.T) {
+	a, _ := afterTale(t, "b put string; a meets b; c meets b; a EXPIRE 999; b put string; c add string; c EXPIRE 3; b meets a; c waits 9; c reads; a meets c; b add string; a meets b")
+	if a.listed != 1+4 {
+		t.Errorf("it lists %d", a.listed)
+	}
+}
+
 // In each, site a lists a loser, and then gets a third site's write of its key.
 func TestAMemberThatHasLostStaysListed(t *testing.T) {
 	for steps, listed := range map[string]writeSet{

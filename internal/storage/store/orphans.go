@@ -100,6 +100,11 @@ func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 			t.catch(e.Key, loser)
 		}
 	}
+	for _, loser := range before.Unrenewed(after) {
+		if t.review > 0 && !slices.ContainsFunc(slices.Concat(e.Hidden, h.inMemory(e.Key)), loser.Is) {
+			t.catch(e.Key, loser)
+		}
+	}
 }
 
 // catchHidden is catchOrphans for a row whose head has changed. A third island's DEL may have seen only the loser.

@@ -15,8 +15,8 @@ const (
 	idleReserve = 0.1
 	// A job that must give way works for a stint, and then sleeps.
 	stint, longestSleep = 2 * time.Millisecond, 200 * time.Millisecond
-	// It sleeps at most so many times as long as it has worked. A merge must end however busy the node is.
-	overdueSleeps, mostSleeps = 3, 15
+	// It sleeps at most so many times as long as it has worked.
+	mostSleeps = 15
 )
 
 // A Pacer gives long jobs the time that the loop and the machine's other work leave. It implements replica.Pacer.
@@ -61,7 +61,8 @@ func (p *Pacer) sleeps() float64 {
 // Strained reports whether live work is short of time.
 func (p *Pacer) Strained() bool { return p.sleeps() > 0 }
 
-// GiveWay sleeps if the processors are wanted for live work.
+// GiveWay sleeps if the processors are wanted for live work, but never past the time when the next piece is due.
+// On a full machine most of a stint is a wait for its turn, so any sleep in proportion would make a late job later still.
 func (p *Pacer) GiveWay(lane replica.Lane, due time.Duration) {
 	if sleep := p.SleepAt(bootTime(), lane, due); sleep > 0 {
 		time.Sleep(sleep)
@@ -74,10 +75,10 @@ func (p *Pacer) Began(now time.Duration, lane replica.Lane) { p.stintBegan[lane]
 
 // SleepAt is how long GiveWay sleeps if it is called at now.
 func (p *Pacer) SleepAt(now time.Duration, lane replica.Lane, due time.Duration) time.Duration {
-	if worked := now - p.stintBegan[lane]; !p.Strained() {
+	if worked := now - p.stintBegan[lane]; !p.Strained() || now >= due {
 		p.Began(now, lane)
 	} else if worked >= stint {
-		return min(time.Duration(float64(worked)*min(p.sleeps(), mostSleeps)), max(due-now, overdueSleeps*worked), longestSleep)
+		return min(time.Duration(float64(worked)*min(p.sleeps(), mostSleeps)), due-now, longestSleep)
 	}
 	return 0
 }

@@ -73,10 +73,11 @@ func TestLongJobsTakeWhatTheLoopLeaves(t *testing.T) {
 	for _, c := range []struct {
 		pass, worked, dueIn, want time.Duration
 	}{
-		{easyPass, time.Second, 0, 0},
-		{2 * easyPass, stint / 2, 0, 0},
-		{2 * easyPass, stint, 0, stint},
-		{time.Second, stint, 0, overdueSleeps * stint},
+		{easyPass, time.Second, time.Hour, 0},
+		{2 * easyPass, stint / 2, time.Hour, 0},
+		{2 * easyPass, stint, time.Hour, stint},
+		{time.Second, stint, 0, 0},
+		{time.Second, time.Second, -time.Second, 0},
 		{time.Second, stint, 7 * stint, 7 * stint},
 		{time.Second, stint, time.Hour, mostSleeps * stint},
 		{time.Second, time.Second, time.Hour, longestSleep},

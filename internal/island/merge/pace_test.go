@@ -23,7 +23,7 @@ func TestAStrainedNodeHoldsBackEveryParcelButTheHosts(t *testing.T) {
 		m.Replica, _ = replica.Open(replica.Config{FS: memfs.New(1), Mesh: "m", Node: "n", Pacer: new(strained)})
 		deliver(t, m, peer, want{lacks: p.Gives}.encode(lane{}))
 		first := bytes.Count(*out, []byte{wire.KindChunk})
-		m.Step(slowestUpload / 5)
+		m.Step(chunkGap)
 		if all := bytes.Count(*out, []byte{wire.KindChunk}); first != atOnce || all != 2 {
 			t.Errorf("its %s got %d chunks at once, and %d in time", peer, first, all)
 		}

@@ -14,8 +14,8 @@ import (
 // which share the queue, wait for little.
 const sendAhead = 128 << 10
 
-// slowestUpload is how long a parcel takes from a node that is short of time. A merge must end even so.
-const slowestUpload = 4 * time.Second
+// A node that is short of time spaces a parcel's chunks by chunkGap, but takes at most slowestUpload for all. A merge must end even so.
+const chunkGap, slowestUpload = 12 * time.Millisecond, 4 * time.Second
 
 // An upload answers one peer's want.
 type upload struct {
@@ -91,7 +91,8 @@ func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 
 // yields reports whether u's next chunk waits for live work. None does on the way to the host, which asks for keys until it has them.
 func (m *Merger) yields(now time.Duration, u *upload) bool {
-	return m.Replica.Strained() && u.peer != m.Parent() && now-u.askedAt < slowestUpload*time.Duration(u.next)/time.Duration(u.parcel.count)
+	gap := min(chunkGap, slowestUpload/time.Duration(u.parcel.count))
+	return m.Replica.Strained() && u.peer != m.Parent() && now-u.askedAt < gap*time.Duration(u.next)
 }
 
 // choose starts u on a parcel from the shelf: one that the peer has begun, or

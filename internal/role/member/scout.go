@@ -9,8 +9,9 @@ import (
 	"atoll/internal/island/order"
 )
 
-// joinAhead is how long before their excuse ends a keeper means to have a merge's records.
-const joinAhead = 6 * time.Second
+// A keeper means to have a merge's records so long before their excuse ends: sooner if it is the host or serves other nodes.
+// On a full machine any quicker pace is taken from the writes; see journal/decisions/when-a-parcel-is-joined.md.
+const spareAhead, servingAhead = 4 * time.Second, 9 * time.Second
 
 // stepScout has a whole copy find out which keys it is behind in, and how soon it must catch up.
 func (n *Node) stepScout(now time.Duration) {
@@ -22,10 +23,13 @@ func (n *Node) stepScout(now time.Duration) {
 			wanted = wanted.Union(n.barrier.Missed(held))
 		}
 	}
-	if hosting { // until then, writes wait for its questions
+	switch {
+	case n.feed.OutOfReach(): // until then, its site's commands cross a full link
 		n.replica.JoinBy(wanted, now)
-	} else {
-		n.replica.JoinBy(wanted, n.barrier.ExcusedUntil(wanted)-joinAhead)
+	case hosting, now-n.askedAt < time.Second:
+		n.replica.JoinBy(wanted, n.barrier.ExcusedUntil(wanted)-servingAhead)
+	default:
+		n.replica.JoinBy(wanted, n.barrier.ExcusedUntil(wanted)-spareAhead)
 	}
 	n.scout.Step(now, wanted, hosting)
 }

@@ -14,7 +14,7 @@ type Pacer interface {
 	// the loop would get in one read for each of the import's turns, and fall behind the feed.
 	sync.Locker
 	// GiveWay is called after each piece of a long job, and may sleep for under a second.
-	// It sleeps less if the next piece is due.
+	// It wakes by the time that the next piece is due.
 	GiveWay(lane Lane, due time.Duration)
 	// Strained reports whether live work is short of time. The loop may call it too.
 	Strained() bool

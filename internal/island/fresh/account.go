@@ -14,9 +14,10 @@ import (
 const (
 	// AwaitAfter is how long a keeper may lack a merge's records before it says so, unless it is the host or has other news.
 	AwaitAfter = time.Second
-	// fewRecords are less than all keepers' adverts, which would only slow their merge further. It gets awaitFewAfter.
-	fewRecords    = 1024
-	awaitFewAfter = 5 * time.Second
+	// fewRecords are less than all keepers' adverts, which would only slow their merge further.
+	fewRecords = 1024
+	// AwaitFewAfter is AwaitAfter for a merge of fewRecords.
+	AwaitFewAfter = 5 * time.Second
 )
 
 // An Account is a node's word for all that it holds: nothing but what Epoch's host has, what another island
@@ -196,7 +197,7 @@ func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind b
 func (b *Barrier) awaitsBriefly(now time.Duration) bool {
 	wait := AwaitAfter
 	if b.accounts.awaits.Len() <= fewRecords {
-		wait = awaitFewAfter
+		wait = AwaitFewAfter
 	}
 	return now-b.accounts.lackedAt < wait && !b.Carrying() && b.self != b.opening.Epoch.Host
 }

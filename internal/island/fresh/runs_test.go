@@ -37,7 +37,7 @@ func TestAnAccountStandsWhileASmallSideIsTakenIn(t *testing.T) {
 }
 
 func TestAMergeThatLastsIsInTheAccount(t *testing.T) {
-	for records, wait := range map[uint64]time.Duration{fewRecords: awaitFewAfter, fewRecords + 1: AwaitAfter} {
+	for records, wait := range map[uint64]time.Duration{fewRecords: AwaitFewAfter, fewRecords + 1: AwaitAfter} {
 		g, theirs := newRig(t), upTo(2, records)
 		g.Hold(g.now, g.holds, true, false)
 		g.takeIn(theirs)

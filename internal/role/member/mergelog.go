@@ -9,8 +9,8 @@ import (
 	"atoll/internal/island/fresh"
 )
 
-// settleTime is about how long keepers take to say what they await.
-const settleTime = fresh.AwaitAfter + time.Second
+// settleTime is about how long keepers take to say what they await. Some take until allSaidTime, and their silence till then is no sign that they are done.
+const settleTime, allSaidTime = fresh.AwaitAfter + time.Second, fresh.AwaitFewAfter + time.Second
 
 // mergeLog follows the island's latest merge, for operators. Its start and end come from adverts, so they are known even if nobody looks.
 type mergeLog struct {
@@ -81,12 +81,13 @@ func (n *Node) describeLastMerge(now time.Duration, at func(time.Duration) time.
 func (n *Node) mergePercent(now time.Duration) int {
 	m := &n.mergeLog
 	// No keeper awaits what is out of reach, nor says that it does in the first moments after a break. That is not being done.
-	if len(m.waiting) == 0 || !n.barrier.Reach().Covers(m.records) || now-max(m.brokeAt, n.hostlessAt) < settleTime {
+	steady := now - max(m.brokeAt, n.hostlessAt)
+	if len(m.waiting) == 0 || !n.barrier.Reach().Covers(m.records) || steady < settleTime {
 		return m.percent
 	}
 	var all, left float64
 	for id, records := range m.backlogs {
-		if all += float64(records); slices.Contains(m.waiting, id) {
+		if all += float64(records); slices.Contains(m.waiting, id) || steady < allSaidTime {
 			report, _ := n.surveyor.Report(now, id)
 			t := m.transfers[id]
 			if p := report.Merge; p.Chunks > 0 && p.ChunksJoined == 0 {

@@ -40,4 +40,4 @@ A key carries its ended lives until a roll call, and each write decodes and enco
 
 ## The main job's first merge
 
-In three runs of `tidewater`, the merge at 65 s could be read everywhere after 38.5, 30.7 and 150.9 s. Release 0.5.0, in turn with it, took 24.4, 21.7 and 24.0 s. The physical machine was busy, but the 30.7 s came in the calmest run of the six. Nobody has profiled it. Suspect the cost of importing and listing forked states, and the roll calls that now run in a split. The older release broke down at the last merge in all three runs, with waits of 15 to 16 s, where this code waited 7.4, 3.2 and 14.7 s.
+In one run of `tidewater`, the merge at 65 s could be read everywhere only after 150.9 s. A site may have [left the feed and stayed off it](../decisions/when-a-parcel-is-joined.md).

@@ -20,7 +20,9 @@ func (c *checker) streams(keys map[string]*key) {
 			promise = "notify"
 		}
 		if c.ran(s.Node, s.Start, s.End) {
-			c.expect(promise, s.Ending == "" || (s.Ending == stale || s.NoLogin) && promise == "watch", s, "ended with", s.Ending)
+			settled := c.during(&op{Start: s.Start, End: s.End}, mergeTime)
+			mayRefuseLogin := s.NoLogin && (settled == nil || !settled.whole())
+			c.expect(promise, s.Ending == "" || (s.Ending == stale || mayRefuseLogin) && promise == "watch", s, "ended with", s.Ending)
 		}
 		if s.Ending == "" {
 			c.expect(promise, s.told(s.End, s.End) == "", s, "was not up to date when all was mended")

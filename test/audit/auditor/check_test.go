@@ -234,6 +234,7 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"watch", "goes back", func(r *record, _ ops) { r.Streams[0].Items = append(r.Streams[0].Items, r.Streams[0].Items[1]) }},
 		{"watch", "refused value", func(r *record, _ ops) { r.Streams[0].Items[1].Value = "z" }},
 		{"watch", "silent end", func(r *record, _ ops) { r.Streams[0].Ending = lost }},
+		{"watch", "a mesh at rest refuses its login", func(r *record, _ ops) { r.Streams[0] = refusedLogin(10 * sec) }},
 		{"watch", "synced too soon", func(r *record, _ ops) {
 			r.Streams[0].Start = 14 * sec
 			r.Streams[0].Items = []item{{At: 15 * sec, Kind: "synced"}, {16 * sec, "value", "swap:0", "y", "2"}}
@@ -269,6 +270,7 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"history", "loser under another version", func(r *record, _ ops) {
 			r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "x", Version: "0"}}}
 		}},
+		{"history", "left out, though its client had an answer", func(r *record, _ ops) { listLeftOut(r, "x") }},
 		{"history", "SAVED write vanishes", func(_ *record, o ops) {
 			o["doubt"].Cmd, o["doubt"].Key, o["doubt"].Arg, o["ask doubt"].Value = "swap", "swap:0", "u", wasSaved
 		}},
@@ -326,5 +328,30 @@ func TestBrokenRecordsFail(t *testing.T) {
 	}
 	if len(untried) > 0 {
 		t.Error("no broken record for", untried)
+	}
+}
+
+func refusedLogin(at time.Duration) *stream {
+	return &stream{Node: 1, Kind: "events", Prefix: "swap:", Start: at, End: at + sec, Ending: tryAgain, NoLogin: true}
+}
+
+func TestASplitMayRefuseAWatchsLogin(t *testing.T) {
+	r, _ := sound()
+	r.Streams[0] = refusedLogin(21 * sec)
+	if broken := check(r).broken; len(broken) > 0 {
+		t.Fatal(broken)
+	}
+}
+
+func listLeftOut(r *record, value string) {
+	r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: value, Version: "3" + leftOutMark + "1"}}}
+}
+
+func TestAClosedClientsValueMayBeListedAsLeftOut(t *testing.T) {
+	r, _ := sound()
+	r.Ops = append(r.Ops, &op{Session: 99, Cmd: "set", Key: "swap:0", Arg: "w", Start: 12 * sec, End: 12 * sec, Status: lost, Error: abandoned})
+	listLeftOut(r, "w")
+	if broken := check(r).broken; len(broken) > 0 {
+		t.Fatal(broken)
 	}
 }

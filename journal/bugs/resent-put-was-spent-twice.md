@@ -16,4 +16,4 @@ The reading blamed the Go client's own retries. Those were safe: it resends only
 
 **What lost.** At first the app's node added the doubt. It cannot see that the first node has told the host an exact one, so a resend inside one island would have waited for every absent site.
 
-**Left.** A resend with no token is [a pair that looks the same](../decisions/runs-that-look-the-same-clients.md#5-a-put-under-one-id-in-two-islands). So is one whose token has had 128 later doubts.
+**Left.** A resend with no token is [a pair that looks the same](../decisions/runs-that-look-the-same-clients.md#5-a-put-under-one-id-in-two-islands). One whose token has had 128 later doubts is still open, since a node can see that a token is full.

@@ -36,7 +36,7 @@ A node does not know the keys of input that it has yet to parse. That is input p
 | A second parser lists the keys of that input | Not built. A write would still wait while up to 32 MiB is parsed, and the list would take about as much memory again. |
 | The write that was passed is refused | Not built. Long pipelines on shared keys, as from `redis-benchmark`, would get `TRYAGAIN` with no fault. |
 
-None of them covers what is still in the app's kernel, so no app could rely on them. The guarantees list this as a trade (`TestOpenAWriteBehindALongPipelineIsOvertakenOnAnotherConnection`).
+None of them covers what is still in the app's kernel, so no app could rely on them. A node can see this input, so it [stays a known issue](second-reading-of-the-closed-rows.md#pairs-and-trades) (`TestOpenAWriteBehindALongPipelineIsOvertakenOnAnotherConnection`).
 
 A write on another node cannot be held back. That is the last line of `sessions/closed-add-returns-after-a-removal`, and [pair 2](runs-that-look-the-same-clients.md#2-a-write-that-is-held-with-its-close).
 

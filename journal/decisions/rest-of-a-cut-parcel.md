@@ -2,7 +2,7 @@
 
 **This is [a patch](rest-of-a-cut-parcel.patch), and not yet in the product.** Its own tests and the case below pass. But it moves the timing of every merge in the simulator, and two scripts then failed that I did not trace to their end:
 
-- `TestCollectionsShowNoHalfOfAWriteThroughCutMerges`, on one build's seed 1. All six copies had the same fingerprint. Five had six hidden rows of one hash to tidy, and the host had no work. The order of a parcel's rows may matter to the index or the tidier.
+- `TestCollectionsShowNoHalfOfAWriteThroughCutMerges`, on one build's seed 1. All six copies had the same fingerprint. Each had the same six hidden rows of one hash, which its head called done with. But the host's tidier had marked the hash as done, with nothing waiting, so they stayed. That looks like a fault of the tidier which the timing brought out, but it has not been seen without the patch.
 - `TestASiteThatRejoinsOverAThinLinkReadsItsOwnCollections`, on another's seed 1: after a cut, the far site refused its hash.
 
 **Problem.** A cut transfer resumed only by its parcel's name, and both ends dropped that parcel after a minute. A site that lacked 6 MB, with spells of 22 s at 2 Mbit/s and 65 s between them, never caught up (`merges/copy-starts-again-after-a-long-outage`). Nor could a link that came back at another keeper go on.

@@ -17,3 +17,17 @@
 **Seed 13040039 still differs.** An increment had expired on its island, and a second island's renewal showed it again. A third had already archived that renewal as a loser, and so takes the increment for ended. It was then never listed. Now a store that has shown it keeps it as an orphan (`State.Unrenewed`, `TestARenewedIncrementIsListedThoughItsRenewalHasGoneToTheHistory`). The third island lists it only once it has that store's record, and the model lists it at once.
 
 **A property test found one more:** `TestAPinnedKeysVersionRisesAndNamesOneValue`. Two islands had marked one cell as ended, and the join took the mark of the one that had not archived a late increment. So the value showed again until the next end, under the same version. A mark that follows a late cell now outranks an ordinary one, and its notice is in the version (`TestAnotherIslandsEndChangesNoValueUnderOneVersion`).
+
+## How many ran
+
+No one build has run a million without a difference. Each row has new seeds, and the fixes of the row before.
+
+| Seeds from | Histories | Differences |
+|---|---|---|
+| 10,000,000 | 150,000 | 9 |
+| 10,200,000 | 510,000 | 16 |
+| 11,000,000 | 370,000 | 0 |
+| 13,000,000 | 150,000 | 1 |
+| 15,000,000 | 130,000 | 2 |
+
+The last three are [open](leads-left-after-lives.md). Some in the first two rows came after a cut, and have entries of their own. A history takes about 19 ms of processor time.

@@ -46,6 +46,7 @@ type knownKey struct {
 	records frontier.Frontier
 
 	askedUntil time.Duration // or 0, once an answer has come
+	askedOf    string
 }
 
 type question struct {
@@ -93,7 +94,7 @@ func (s *Scout) State(now time.Duration, key []byte, records frontier.Frontier) 
 		return g.state, true
 	}
 	for _, leg := range legs {
-		g.askedUntil, s.askedOf[leg.Peer] = now+askAgain, true
+		g.askedUntil, g.askedOf, s.askedOf[leg.Peer] = now+askAgain, leg.Peer, true
 		i := slices.IndexFunc(s.asks, func(n *note) bool { return n.peer == leg.Peer && slices.Equal(n.records, leg.Records) })
 		if i < 0 {
 			i, s.asks = len(s.asks), append(s.asks, &note{peer: leg.Peer, class: link.Write, head: leg.head(wire.KindWhatStates), records: leg.Records})
@@ -154,6 +155,16 @@ func (s *Scout) onWhatStates(now time.Duration, peer string, r *wire.Reader) {
 	}
 	if r.Err() == nil && !s.answer(now, q) {
 		s.questions = append(s.questions, q)
+		s.noteReturned(now, q)
+	}
+}
+
+// noteReturned has this node's own question asked again soon, if q is that one come back. Their trees differed.
+func (s *Scout) noteReturned(now time.Duration, q *question) {
+	for _, key := range q.keys {
+		if g := s.known[string(key)]; g != nil && g.askedOf == q.peer && !g.records.Covers(q.records) && !s.Replica.Held().Covers(q.records) {
+			g.askedUntil = min(g.askedUntil, now+retryAfter)
+		}
 	}
 }
 

@@ -24,8 +24,8 @@ No one build has run a million without a difference. Each row has new seeds, and
 
 | Seeds from | Histories | Differences |
 |---|---|---|
-| 10,000,000 | 150,000 | 9 |
-| 10,200,000 | 510,000 | 16 |
+| 10,000,000 | 150,000 | 10 |
+| 10,200,000 | 520,000 | 16 |
 | 11,000,000 | 370,000 | 0 |
 | 13,000,000 | 150,000 | 1 |
 | 15,000,000 | 130,000 | 2 |

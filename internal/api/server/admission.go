@@ -166,7 +166,7 @@ func (c *conn) excess(k *call) (refused bool, at time.Duration) {
 	usual := a.usualOffer.Add((int64(p.offered) - a.usualOffer.Load()) / 16)
 	open := int(a.open.Load() - int64(bit(!p.heavy))*a.heavyOpen.Load())
 	refused = open > a.intake.Window(allowed.Bytes) && (p.open > 0 || int64(p.offered) > usual/4)
-	return refused, c.now + a.intake.Count(c.now, refused)
+	return refused, min(c.now+a.intake.Count(c.now, refused), k.arrived+c.server.hold)
 }
 
 // takeWrite puts a write in the queue, or its refusal.

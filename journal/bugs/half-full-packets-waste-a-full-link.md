@@ -4,7 +4,7 @@
 
 **Cause.** A keeper whose credit had run out looked again at each step, so every write left as soon as its own bytes were paid for. That made 1,500 bundles a second of one write each, with 26 bytes of header, in 750 half-full packets.
 
-**Fix.** In an overload, credit that has run out gathers for 5 ms before more bulk work leaves (`order/send.go`). There are then 420 bundles a second. Over seeds 1 to 24 the link carries 1,609 to 1,728 writes, with a mean of 1,666. It was 1,484 to 1,695, with a mean of about 1,595. The row is strict again.
+**Fix.** In an overload, credit that has run out gathers for 5 ms before more bulk work leaves (`order/send.go`). There are then 420 bundles a second. Over seeds 1 to 24 the link carries 1,598 to 1,738 writes, with a mean of 1,668. It was 1,484 to 1,695, with a mean of about 1,595. The row is strict again.
 
 At round trips of 90 and 200 ms it gains 9%.
 

@@ -49,3 +49,46 @@ I wrote these down before moving anything. A read is right if the node has heard
 - **A search has a budget** of 3,000 packets a wave for sites that have never had a link.
 - **A late request for an advert goes to one other neighbour,** not to all. A returning site gets the island's adverts 1.9 times, from 3.9. Sizes of copies are told over some seconds.
 - **A change of tree prolongs a silence only for children that left.**
+
+## What it gained
+
+`convoy` on real processes, on 32 idle cores, three runs of each in turn. At most 3 s were stolen in any run.
+
+| | Before (`e9cf59e2`) | After (`df0fe702`) | Goal |
+|---|---|---|---|
+| Every promise | Broken in 3 | **Held in 3** | Holds |
+| Reads refused | 15, 44 and 12% | 0.19, 0.004 and 0.003% | 0.1% |
+| Writes never saved, of 32,000 | 1,439, 9,844 and 857 | 13, 13 and 11 | |
+| Write p99 at the host's yard, with that in calm | 6.1, 12.5 and 7.0 s | 61, 69 and 75 ms; 35 ms | 1.5 times calm |
+| The same at two far yards | 4.1 to 12.5 s | 178 to 239 ms; 119 to 154 ms | |
+| A return is readable everywhere: median | 24, 37 and 11 s | 2.0, 1.8 and 1.6 s | |
+| Longest | 59, 68 and 22 s | 6.8, 8.6 and 6.6 s | 3 s |
+| Seconds of processor time on the nodes | 1,190 to 1,277 | 1,139 to 1,148 | About 550 |
+
+The two commits also differ by other work. In the simulator, for `convoy`'s first 30 to 36 s, on one seed:
+
+| | Adverts a second | Their Mbit/s on all links; kbit/s on the busiest | Write p99 |
+|---|---|---|---|
+| Before | 103 | 21; 429 | 1.59 s |
+| Runs, losers in the tree, invitations, the search and silence | 22 | 5.0; 121 | 0.46 s |
+| With fewer copies, and the host's `Awaits` told at once | 23 | 6.0; 121 | 0.32 s |
+
+I did not measure the parts of a row apart. The simulator takes 5 to 7 s for a second of `convoy`, so it is a slower instrument than the real drill.
+
+## What is left
+
+- **Other fleets still fail.** Of three fresh seeds in the simulator, 101 and 102 kept every promise, and 103 had waits of 5 to 6.5 s and refused 2.7% of reads. Its host changed twice in 4 s.
+  A change of host ends the run, so every keeper floods a new account, and links of 1 Mbit/s fill. One call then waited 4.6 s for trucks behind those links.
+  Six seeds of 20 and 28 sites had passed while I tuned. Seed 1, the only one run on real processes, passed on a starved machine, but refused 5% of reads.
+- **Starved nodes still collapse.** With the first half of these changes, two of three runs of `convoy` on 18 shared cores refused 13 and 51% of reads. Late merges, stalled disks and lapses each change every keeper's advert,
+  and up to 128 KiB of adverts queue ahead of proofs. That needs the lower stream, with only each node's latest queued, and with invariant 4 enforced by the proofs.
+- **Costs that grow with the fleet.** Each return floods an opening twice, of 2 to 6 KB, which grows with nodes and origins. It also costs about 20 adverts of links and searches, and every node a few new trees.
+  At 100 sites the busiest link had 88 kbit/s of adverts in the first 18 s, of which only 10 had trips. 300 sites were not run.
+- **`Unjoined` is still in adverts,** so a fleet whose merges fork streams floods that at each return.
+- **Repairs outweigh the data,** and the nodes take 10 cores.
+
+## Wrong guesses
+
+- I took the account's epoch for the main cost. `NewLosers` was larger.
+- I took a run for ended once its last known epoch was sealed. But the run's own next epoch seals that too, and may be the one that goes on.
+- I left out `Awaits` for 1 s and did not look at who times it. A merge's percentage then counted silent keepers as done.

@@ -67,7 +67,11 @@ func (m *Mesh) stepVerdict(now time.Duration) (next time.Duration) {
 func (v *View) hearing(a *Advert) (witnesses int, roundTrip time.Duration) {
 	for i, slot := range a.peers {
 		if l, ok := a.edge(i, v.at(slot)); ok {
-			roundTrip = max(roundTrip, v.Tree(v.Self.ID).RoundTrip(l.Peer)+l.Cost)
+			trip := v.Tree(v.Self.ID).RoundTrip(l.Peer) + l.Cost
+			if v.at(slot).Slow() { // a link that came up in one of its stalls has that for its cost
+				trip = min(trip, replyTime)
+			}
+			roundTrip = max(roundTrip, trip)
 		} else if v.core[slot] != nil {
 			witnesses++
 		}

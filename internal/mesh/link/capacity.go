@@ -12,7 +12,10 @@ func (c *congestion) learn(now time.Duration, r *reading, noise time.Duration, r
 	target := liveQueue + noise
 	queued := max(r.queue, c.last.queue) > target/2
 	// A node that steps late sends a burst, whose overflow says little of the rate.
-	if r.spills = c.spills(*r, queued) && r.sentAt > rtt.frozeAt+longestWait; r.spills || queued {
+	if r.spills = c.spills(*r, queued) && r.sentAt > rtt.frozeAt+longestWait; r.spills && !queued {
+		c.uncoverQueue(now, rtt)
+	}
+	if r.spills || queued {
 		lately := r.fates
 		lately.add(c.last.fates)
 		passed := min(max(1-lately.loss(), 0.1)/max(1-c.calmly.loss(), 0.6), 1)

@@ -51,6 +51,7 @@ type congestion struct {
 	emptyAt     time.Duration // when there was last none
 
 	others  retreat // the last that showed a queue to be others' while it grew; its emptiedAt is when
+	hidden  hiddenQueue
 	plateau plateau
 	recent  fates // since they were last enough to judge by
 	calmly  fates // lately, with no long queue

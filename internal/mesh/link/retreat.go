@@ -81,6 +81,9 @@ func (c *congestion) endRetreat(now, trip time.Duration, n *lane, rtt *roundTrip
 		t.target += min(seconds(MaxPacket/max(t.all, minRate)), liveQueue)
 	}
 	if queue > t.target {
+		if c.hidden = (hiddenQueue{}); queue <= longestQueue {
+			c.hidden = hiddenQueue{now + leastPeriod, rtt.least(), c.meter.least.get(), c.calmly}
+		}
 		rtt.rebase(now, max(trip, rtt.least()))
 		c.meter.least.reset(now, c.meter.least.get()+queue)
 		// A path carries less while others fill its queue.
@@ -89,4 +92,23 @@ func (c *congestion) endRetreat(now, trip time.Duration, n *lane, rtt *roundTrip
 		c.raise(c.within(now, c.start))
 		c.apply(now, rtt)
 	}
+}
+
+// A hiddenQueue is what a link knew before it took a short queue for part of the path. If that was all the queue that the path has,
+// no delay can show the path full again, and the link would take its own overflow for noise.
+type hiddenQueue struct {
+	until          time.Duration
+	roundTrip, way time.Duration
+	calmly         fates
+}
+
+// uncoverQueue follows a heavy loss that no queue in sight explains.
+func (c *congestion) uncoverQueue(now time.Duration, rtt *roundTrip) {
+	h := c.hidden
+	if c.hidden = (hiddenQueue{}); now >= h.until || c.meter.least.get()-h.way < liveQueue {
+		return
+	}
+	rtt.low.add(now, h.roundTrip)
+	c.meter.least.add(now, h.way)
+	c.calmly = h.calmly
 }

@@ -21,3 +21,25 @@ func TestBacklogDoesNotTakeAnotherLinksQueueForPartOfASlowPath(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkThatTookAFullQueueForPartOfItsPathFindsItAgain(t *testing.T) {
+	for seed := range uint64(8) {
+		m := radio()
+		m.mbit = 1
+		w, a, b := farPair(t, seed, 2, m)
+		way := &m.ways[0]
+		flood(a, b, Write)
+		l := a.links[0]
+		w.within(10*time.Second, "the queue taken for part of the path", func() bool {
+			way.freeAt = max(way.freeAt, w.now+95*ms) // other traffic keeps it nearly full
+			if r := &l.control.live.retreat; r.at != 0 && r.emptiedAt == 0 {
+				r.empties = true // as when giving way has been in vain
+			}
+			return l.rtt.least() > 80*ms
+		})
+		w.run(2 * time.Second)
+		way.packets, way.overflows = 0, 0
+		w.run(3 * time.Second)
+		atMost(t, "share of packets that overflow", float64(way.overflows)/float64(way.packets), 0.1)
+	}
+}

@@ -15,14 +15,17 @@ import (
 
 // A Side is what the app that has sent an XADD may have had of the stream.
 type Side struct {
-	Past  frontier.Frontier // the records that its node has, or has been shown
-	Away  bool              // a split keeps some of those from the host
-	Lacks frontier.Frontier // records whose rows the host has, and its keeper may not
+	Past  frontier.Frontier     // the records that its node has, or has been shown
+	Away  bool                  // a split keeps some of those from the host
+	Lacks frontier.Frontier     // records whose rows the host has, and its keeper may not
+	Wrote func(row string) bool // through its node. It may be nil
 }
 
 // endForEntry is the end of the run to which an XADD adds. It sets InLane.
 func (s *stream) endForEntry() ID {
-	r, waits := s.mainRun(), s.lacksEntries() || s.isHeldBack()
+	stranded, unsure := s.strandedLogs()
+	s.Side.Past = s.Side.Past.Union(stranded) // so that a group waits too
+	r, waits := s.mainRun(), len(stranded) > 0 || unsure || s.lacksEntries() || s.isHeldBack()
 	s.InLane = waits || len(s.Side.Lacks) > 0
 	end, ok := s.endOf(r)
 	if ok && r.waits == waits && s.mayGoOn(r, end) {
@@ -74,6 +77,36 @@ func (s *stream) endOf(r *run) (_ ID, ok bool) {
 // lacksEntries reports whether the island, or the app, may have had some that the host has not.
 func (s *stream) lacksEntries() bool {
 	return s.Side.Away || s.Behind && (s.Coming(tailRow) || slices.ContainsFunc(s.graph().all, func(r *run) bool { return !s.holdsAll(r) }))
+}
+
+// maxStranded bounds the entries that strandedLogs looks at. Past that it is unsure.
+const maxStranded = 256
+
+// strandedLogs gives the stream's records in the logs with an entry of the app's node that is here, but behind a gap and in no lane.
+// Its keeper may have skipped part of the feed while that XADD was on its way, and a split have left the gap open.
+func (s *stream) strandedLogs() (records frontier.Frontier, unsure bool) {
+	if s.whole() || s.Side.Wrote == nil {
+		return nil, false
+	}
+	looked := 0
+	for _, r := range s.graph().all {
+		from := beforeRun(r.start.tag())
+		if r.ready {
+			from = later(from, s.reach(r))
+		}
+		if s.hasLanes(from.tag()) {
+			continue
+		}
+		for id := range s.inRun(from) {
+			if looked++; looked > maxStranded {
+				return records, true
+			} else if s.Side.Wrote(id.name()) {
+				records = records.Union(s.Live.Intersect(frontier.Of(frontier.Range{Origin: s.SetBy(id.name()).Origin, First: 1, Last: math.MaxInt64})))
+				break
+			}
+		}
+	}
+	return records, false
 }
 
 // isHeldBack reports whether the copy has entries that its own side may have added, and that come after some which it lacks.

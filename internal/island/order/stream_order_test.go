@@ -132,3 +132,31 @@ func TestARemovedEntryHoldsUpNoRunThatFollowsIt(t *testing.T) {
 		t.Errorf("the reader got %v", got)
 	}
 }
+
+// The south's keeper skips the record with entry 2 while its own app's entry 3 is on its way. A split follows.
+func TestAnEntryDoesNotGetAheadOfItsWritersBehindAGapInTheFeed(t *testing.T) {
+	sites := newLogSites(2)
+	north, south := sites[0], sites[1]
+	addAt := func(host logSite, value string) record.Batch {
+		return host.doSteps([]step{{op: streamOp("XADD k * n " + value), writer: 7}})
+	}
+	north.write("XADD k * n 1")
+	south.merge(north.site)
+	north.write("XADD k * n 2")
+	third := addAt(north, "3")
+	south.store.Apply(third)
+	south.held = south.held.Add(third.Range)
+	addAt(south, "4")
+	valuesAt := func(s logSite) (values []string) {
+		for _, value := range entriesIn(s.read("XREAD STREAMS k 0")) {
+			values = append(values, value)
+		}
+		return values
+	}
+	inSplit := valuesAt(south)
+	south.merge(north.site)
+	south.tidy()
+	if got := fmt.Sprint(inSplit, valuesAt(south)); got != "[1] [1 2 3 4]" {
+		t.Errorf("in the split and after it, a reader got %s", got)
+	}
+}

@@ -131,6 +131,9 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		if rows.Side = s.sideOf(st, &head, rows.Lacked); len(rows.Side.Lacks) > 0 {
 			s.lanesUntil = s.now + laneTime
 		}
+		if st.writer != 0 {
+			rows.Side.Wrote = func(name string) bool { return v.Row(name).WrittenBy([]record.Writer{st.writer}) }
+		}
 		rows.Merging = s.now < s.lanesUntil
 		rows.Loose = st.holding != nil || s.store.IsLoose(key)
 	}

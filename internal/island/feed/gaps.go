@@ -183,8 +183,9 @@ func (f *Feed) onResend(now time.Duration, peer string, r *wire.Reader) error {
 		return err
 	}
 	e := f.edge(peer)
-	if e == nil {
-		e = &edge{}
+	if e == nil { // it is about to join the tree here, or has left it since it asked
+		e = &edge{peer: peer, since: now}
+		f.former = append(f.former, e)
 	}
 	// What is queued already arrives before the end of this answer. But it may be
 	// behind a parcel, so a short gap goes again.

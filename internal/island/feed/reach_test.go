@@ -124,6 +124,23 @@ func TestBatchesWaitForAFormerChildOnlyIfTheTreeHasTurned(t *testing.T) {
 	}
 }
 
+func TestResentBatchesWaitOnlyForAPeerThatJoinsTheTree(t *testing.T) {
+	for _, parent := range []string{"", "a"} {
+		w, nodes := newChain(t, 2)
+		a, b := nodes[0], nodes[1]
+		b.SetParent(w.now, "")
+		w.run(time.Second)
+		records := a.save(1, 50, 1000)
+		a.stalled = true
+		b.Send("a", link.Control, records.Append([]byte{wire.KindResend}))
+		b.SetParent(w.now, parent)
+		w.run(time.Second)
+		if queued := a.Queued("b", link.Backlog); queued > 10_000 != (parent == "a") {
+			t.Errorf("with the parent %q, %d bytes wait", parent, queued)
+		}
+	}
+}
+
 func TestAPauseDropsTheWaitingBatchesAndOutlastsAnOfferThatItPassed(t *testing.T) {
 	a, b := steadyPair(t)
 	b.stalled = true

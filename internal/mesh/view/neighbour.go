@@ -58,6 +58,7 @@ type neighbour struct {
 	found   bool // it came up during such a search
 
 	neededAt time.Duration // when this end last had a use for the link
+	unlisted bool          // in this node's advert; see passesForAnotherPath
 	released bool          // its end is expected, so is no failure
 }
 

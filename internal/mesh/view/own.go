@@ -93,7 +93,7 @@ func (m *Mesh) issue(now time.Duration) {
 	a := o.next
 	a.Addresses, a.silence = m.addresses.list(), min(now-m.search.workedAt, maxSilence)
 	for _, nb := range m.neighbours {
-		if nb.open() {
+		if nb.open() && !nb.unlisted {
 			a.Links = append(a.Links, Link{Peer: nb.node.id, Session: uint32(nb.session), Cost: nb.cost.value, Failing: nb.failing, thin: nb.thin})
 			a.peers = append(a.peers, nb.node.slot)
 		}

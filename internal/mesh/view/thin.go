@@ -52,7 +52,32 @@ func (m *Mesh) stepThin(now time.Duration) {
 			nb.thin = thin
 			m.own.changedUrgently()
 		}
+		if unlisted := !info.Spare && m.passesForAnotherPath(nb); unlisted != nb.unlisted {
+			nb.unlisted = unlisted
+			m.own.changedUrgently()
+		}
 	}
+}
+
+// passesForAnotherPath reports whether routes would take a search's leftover link for a way round the thin path that it is on.
+// A full path holds up hellos, so only this node may know that it reaches the thin link's far end too.
+func (m *Mesh) passesForAnotherPath(nb *neighbour) bool {
+	g := m.view.graph
+	if len(g.thin()) == 0 || nb.node.wanted || !nb.node.member || nb.thin.cost > 0 {
+		return false
+	}
+	self, peer, edge := g.bySlot[m.self.slot], g.bySlot[nb.node.slot], Link{Cost: nb.cost.value}
+	cell := func(a *Advert) int32 { return g.places()[a.slot].cell }
+	return slices.ContainsFunc(g.thin(), func(thin thinEdge) bool {
+		near, far := thin.A, thin.B
+		if near.Site != self.Site {
+			near, far = far, near
+		}
+		if !thin.whole || cell(near) != cell(self) || cell(far) != cell(peer) || !thin.costsLike(edge) {
+			return false
+		}
+		return nb.unlisted || nb.open() && near != self && far != peer && m.nodes[far.slot].neighbour != nil && !thin.shares(self, peer, edge)
+	})
 }
 
 // A thinEdge has a thin path, and that path's cost.
@@ -100,9 +125,11 @@ func (thin thinEdge) shares(a, b *Advert, edge Link) bool {
 	if a.Site != thin.A.Site {
 		a, b = b, a
 	}
-	if a.Site != thin.A.Site || b.Site != thin.B.Site || !slices.Contains(a.peers, thin.B.slot) && !slices.Contains(b.peers, thin.A.slot) {
-		return false
-	}
+	return a.Site == thin.A.Site && b.Site == thin.B.Site && thin.costsLike(edge) &&
+		(slices.Contains(a.peers, thin.B.slot) || slices.Contains(b.peers, thin.A.slot))
+}
+
+func (thin thinEdge) costsLike(edge Link) bool {
 	slack := costSlack
 	if thin.whole && !edge.thin.spare {
 		slack += longestQueue

@@ -30,5 +30,5 @@ func (q *Requester) windowIsFull(next *call) bool {
 	if len(calls) == 0 || time.Duration(q.answerTime) < span/2 {
 		return false
 	}
-	return float64(q.window.sent-calls[0].tally.sent) > q.window.rate*span.Seconds()+BulkBytes
+	return float64(q.window.sent-calls[0].tally.sent) > float64(q.window.rate*span.Seconds())+BulkBytes
 }

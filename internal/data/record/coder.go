@@ -144,7 +144,7 @@ func (c *Coder) ReadState(r *wire.Reader) State {
 	n := r.Uint() // a false count fails at the input's end
 	if c.Short {
 		if n&1 != 0 {
-			return c.readPlain(r, n>>1)
+			return c.readPlain(r, n>>1, false)
 		}
 		n >>= 1
 	}

@@ -79,7 +79,7 @@ func (c *Coder) ReadOldState(r *wire.Reader, key []byte) (s State) {
 	}
 	n := r.Uint()
 	if c.Short && n&1 != 0 {
-		s = c.readPlain(r, n>>1)
+		s = c.readPlain(r, n>>1, true)
 	} else if c.Short {
 		s = c.readOldSiblings(r, n>>1, IsRow(key))
 	} else {
@@ -94,6 +94,13 @@ func (c *Coder) ReadOldState(r *wire.Reader, key []byte) (s State) {
 		}
 	}
 	return s
+}
+
+func readOldAuthor(r *wire.Reader) Author {
+	if narrow := readHalf(r); narrow != 0 {
+		return narrow
+	}
+	return readAuthor(r)
 }
 
 func (c *Coder) readOldSiblings(r *wire.Reader, n uint64, inRow bool) State {
@@ -184,9 +191,7 @@ func (c *Coder) readOldParts(r *wire.Reader, s *oldSibling) {
 		}
 	}
 	if m&oldAuthor != 0 {
-		if s.base.author = readHalf(r); s.base.author == 0 { // a wide one follows
-			s.base.author = readAuthor(r)
-		}
+		s.base.author = readOldAuthor(r)
 	}
 	if m&oldShares != 0 {
 		c.readShares(r, &s.Sibling)

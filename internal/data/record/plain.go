@@ -51,7 +51,7 @@ func (c *Coder) appendPlain(b []byte, w *Sibling) []byte {
 	return b
 }
 
-func (c *Coder) readPlain(r *wire.Reader, source uint64) State {
+func (c *Coder) readPlain(r *wire.Reader, source uint64, oldFormat bool) State {
 	d := frontier.Dot{Origin: c.origin(r, source/plainMarks), Seq: r.Uint()}
 	c.Stamp = c.readStamp(r)
 	c.dots, c.siblings = append(c.dots, d), append(c.siblings, Sibling{})
@@ -63,7 +63,9 @@ func (c *Coder) readPlain(r *wire.Reader, source uint64) State {
 	} else if source&plainRange != 0 {
 		c.addTie(r, s, frontier.Dot{Origin: d.Origin, Seq: d.Seq - r.Uint()}, r.Uint())
 	}
-	if source&plainAuthor != 0 {
+	if source&plainAuthor != 0 && oldFormat {
+		s.base.author = readOldAuthor(r)
+	} else if source&plainAuthor != 0 {
 		s.base.author = readAuthor(r)
 	}
 	return State{c.dots[len(c.dots)-1:], c.siblings[len(c.siblings)-1:]}

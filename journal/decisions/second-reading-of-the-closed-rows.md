@@ -97,6 +97,6 @@ The [join now takes the copy of a cell that has its value](../bugs/overwriting-e
 - Every path from one state to another goes through `Covers`, `Join` or `Within`, and each knows of bare cells.
 - *Run:* 3,000 random histories of three hosts, which took each other's batches out of order, and wrote, renewed and ran chores with those gaps. A store had a bare cell after 23,000 of their steps. None had one whose record it held, or at the end, and all batches in a shuffled order gave the same state.
 - Each history was also played with small values, which are never left out. Four listed one value less with large ones. In each, a write that had seen that value had replaced it.
-- *Run:* the simulator's tests of collections under crashes and cut merges, on new seeds, with every value counted as large. Stores kept a bare cell 77 times, never with its record. One seed waited 5.8 s for a write on a flapping link, which is a known wait. None gave a wrong answer.
+- *Run:* the simulator's tests of collections under crashes and cut merges, on new seeds, with every value counted as large. Stores kept a bare cell 154 times, never with its record. None gave a wrong answer, but two seeds failed. One waited 5.8 s for a write on a flapping link, which was not traced. The other [left a row untidied](../bugs/row-was-never-tidied.md), with no bare cell in it.
 
 Carried files and a damaged disk were not tried.

@@ -173,3 +173,22 @@ func TestAMemberThatExpiresTwiceWhileAFileIsPackedKeepsItsRenewal(t *testing.T) 
 		t.Errorf("it shows %d and lists %d; %s", shown, a.listed, problem)
 	}
 }
+
+// The field has lost when the chore looks, and has only expired when its op runs.
+func TestARowIsTidiedThoughItsLifeEndsJustAfterTheChoresLook(t *testing.T) {
+	x, _ := tell(strings.Split("b put hash f; a put string; a EXPIRE 3; b EXPIRE 3; a meets b", ";"))
+	a, tidier := x.sites["a"], new(store.Tidier)
+	for range 12 {
+		ops := tidier.Next(a.store, 100, true)
+		x.goOn("a waits 99")
+		if a.doAny(ops); len(ops) > 0 && a.results[0].Status != record.Applied {
+			tidier.Failed()
+		}
+		tidier.Retry()
+		a.doAny(tidier.NextLives(a.store, 100, &record.Holders{Here: a.held}, a.held))
+	}
+	head, row := a.store.State(mergedKey).Head(), a.store.State(record.AppendRowKey(nil, record.TypeHash, mergedKey, "f"))
+	if fate := head.Judge(record.TypeHash, row, nil); fate.Hides {
+		t.Errorf("the row is still there: %+v", fate)
+	}
+}

@@ -217,6 +217,8 @@ func (s *sequencer) tidyRow(st *step, o *opened) record.Result {
 	next, hidden := head.Tidy(o.kind, row, s.write(st.writer))
 	if !next.IsZero() || len(hidden) > 0 {
 		s.add(st.op.Key, next, hidden)
+	} else if len(head.Judge(o.kind, row, nil).Waits) > 0 { // the head has changed since the chore looked, so it must look again
+		return record.Result{Status: record.Skipped}
 	}
 	return record.Result{}
 }

@@ -109,6 +109,16 @@ An entry describes the code as it was when written, with the paths of that time.
 - [An answer shows only rows that its keeper holds, or that come with it](decisions/rows-behind-an-answer.md)
 - [Stream readers: each writer's order, and an error for an ID that says too little](decisions/stream-readers.md)
 - [When a life may go](decisions/when-a-life-may-go.md)
+- [Drill a family, not a file](decisions/a-family-of-drills.md)
+- [An overload ends when its cause does](decisions/an-overload-ends.md)
+- [How many freed keys a keeper remembers for a written-off site](decisions/freed-keys-of-a-written-off-site.md)
+- [Thirty islands that meet at once (open)](decisions/many-islands-at-once.md)
+- [One order for a stream, and a detour after a cut](decisions/one-order-for-a-stream.md)
+- [A node starts a key's writes in the order in which it has parsed them](decisions/order-of-arrival.md)
+- [Any keeper can build the rest of a cut parcel](decisions/rest-of-a-cut-parcel.md)
+- [A second reading of the rows that were closed](decisions/second-reading-of-the-closed-rows.md)
+- [Small sites that come and go](decisions/small-sites.md)
+- [When a parcel is joined](decisions/when-a-parcel-is-joined.md)
 
 ### Sessions and retries
 
@@ -213,11 +223,16 @@ An entry describes the code as it was when written, with the paths of that time.
 
 By the name of the file.
 
+- [After a thin link fails, a gateway shows writes that its site gets up to 2 s later](bugs/a-gateway-shows-what-it-only-relayed.md)
 - [An epoch that opened long after a meeting passed for part of the split](bugs/a-late-epoch-passed-for-the-splits.md)
+- [A link took a full queue for part of its path, and then lost half its packets](bugs/a-link-hid-a-full-queue.md)
 - [A parting held a working link to another site shut](bugs/a-parting-held-a-working-link-shut.md)
 - [A saved write was discarded under the number of a dropped one](bugs/a-saved-write-was-discarded-under-a-dropped-number.md)
 - [A set's beaten add dropped out of the conflicts](bugs/a-sets-beaten-add-was-dropped.md)
 - [A shown member aged as if it had lost](bugs/a-shown-member-aged-as-a-loser.md)
+- [A meeting over a thin link sent the same bytes by several links](bugs/a-thin-meeting-sent-everything-again.md)
+- [The verdict on a dead host waited for a slow node's stall](bugs/a-verdict-waited-for-a-stall.md)
+- [A visitor's disk kept its word that it had not met a site](bugs/a-visitors-lost-word.md)
 - [An abandoned `ZADD` undid its session's later pop](bugs/abandoned-add-undid-later-pop.md)
 - [The Go client's abandoned script replaced its later `SET`](bugs/abandoned-script-replaced-later-set.md)
 - [An abandoned write came last, once closed connections' writes ran](bugs/abandoned-write-came-last.md)
@@ -252,6 +267,7 @@ By the name of the file.
 - [A blocked reader with no keeper got no error, and skipped entries](bugs/blocked-reader-skipped-entries.md)
 - [A blocking read behind a large reply crashed its node](bugs/blocking-read-behind-a-large-reply-crashed-its-node.md)
 - [Bulk writes at the host's site sent the host to and fro](bugs/bulk-writes-unseated-the-host.md)
+- [A burst grew old in a slow app's socket, and the watch never said so](bugs/burst-aged-in-a-slow-readers-socket.md)
 - [A busy connection's slow pipeline counted twice after a kill](bugs/busy-connections-pipeline-counted-twice.md)
 - [A busy node's subscribers lost confirmed messages](bugs/busy-node-lost-other-channels-messages.md)
 - [A subscriber with many patterns got no replies, and its node never stopped](bugs/busy-subscriber.md)
@@ -288,9 +304,11 @@ By the name of the file.
 - [A closed connection's `XREADGROUP` ended its node](bugs/closed-group-read-ended-the-node.md)
 - [A closed client's script is dropped for a key that it only reads](bugs/closed-script-is-dropped-for-a-key-it-reads.md)
 - [A closed client's STORE gave way to its own delete](bugs/closed-store-gave-way-to-its-own-delete.md)
+- [Three kinds of a closed client's values were in no history](bugs/closed-values-were-in-no-history.md)
 - [A closed client's write was left out, and nothing said so](bugs/closed-write-left-no-trace.md)
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
 - [A closed connection's write undid its app's later script, move or removal](bugs/closed-write-undid-a-later-script.md)
+- [A test of closed clients failed now and then, for three reasons](bugs/closing-test-flaked-three-ways.md)
 - [A conflict kept both runs of an ID](bugs/conflict-kept-a-doubled-increment.md)
 - [Consumer groups outgrew a full store](bugs/consumer-groups-outgrew-a-full-store.md)
 - [An old copy of a folder answered for its original](bugs/copied-folder-answered-for-its-original.md)
@@ -299,10 +317,12 @@ By the name of the file.
 - [A stock with many corrections hung every host](bugs/corrected-stock-hung-every-host.md)
 - [A correction went to the wrong value, or to none](bugs/correction-missed-its-value.md)
 - [A correction, or an expiry, rested on a state that a merge only passes through](bugs/correction-rested-on-a-passing-state.md)
+- [A count that lost was added to the value that had lapsed before it](bugs/count-added-to-a-lapsed-value.md)
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
 - [Counts after two expiries did not add up](bugs/counts-after-two-expiries-did-not-add-up.md)
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
 - [A node that crashed went back on its last 2 s](bugs/crash-forgot-what-was-shown.md)
+- [A cache that had crashed went back during a merge](bugs/crashed-cache-went-back-in-a-merge.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
 - [One pop in a merge that was then cut stopped its queue](bugs/cut-merge-stopped-a-queue.md)
 - [A split that cuts a merge short can swap one writer's entries](bugs/cut-merge-swaps-a-writers-entries.md)
@@ -310,11 +330,13 @@ By the name of the file.
 - [A site that lost a thin link could not read its own collections](bugs/cut-site-refused-its-collections.md)
 - [A damaged keeper went back beside a stale one](bugs/damaged-keeper-went-back.md)
 - [The dashboard's lists misled](bugs/dashboard-lists.md)
+- [A handshake that was long over held up an election](bugs/dead-handshake-held-up-an-election.md)
 - [The status said that all was well while a spare path was dead](bugs/dead-spare-path.md)
 - [A copy that had just exited unseated the host](bugs/dead-twin-unseated-the-host.md)
 - [A deadline from a wrong guess outlived its clock](bugs/deadline-outlived-its-clock.md)
 - [After a cut merge, a `DEL` erased members that its island had never had](bugs/del-after-a-cut-merge-erased-unseen-members.md)
 - [After a cut merge, a `DEL` erased a stream's entries from the other side](bugs/del-after-a-cut-merge-erases-unseen-entries.md)
+- [After a cut merge, a `DEL` made conflicts of members that it had not seen](bugs/del-in-a-cut-made-conflicts-of-unseen-members.md)
 - [A delayed write outlasted its host, and replaced its session's next](bugs/delayed-write-outlasted-its-host.md)
 - [A lock that its app had freed came back at the merge](bugs/delete-after-doubt.md)
 - [Deleted streams came back, empty](bugs/deleted-streams-returned-by-a-chore.md)
@@ -350,6 +372,7 @@ By the name of the file.
 - [A limiter's expired window is added to one that the other side began later](bugs/expired-window-joins-a-later-one.md)
 - [An export held half an MSET](bugs/export-half-mset.md)
 - [A cache with a failed disk went back after a crash](bugs/failed-disk-forgot-what-was-shown.md)
+- [A cache with a failed disk refused its apps while any node was away](bugs/failed-disk-refused-its-apps.md)
 - [A failed trim of the history kept the disks full](bugs/failed-history-trim-filled-the-disks.md)
 - [A start that failed changed the password](bugs/failed-start-changed-the-password.md)
 - [An op that wrote nothing ended an expired row](bugs/failed-write-ended-an-expired-row.md)
@@ -411,6 +434,7 @@ By the name of the file.
 - [In a merge, a group missed the entries that its own app had added](bugs/group-missed-its-apps-entries-in-a-merge.md)
 - [A group that read many streams never got an entry](bugs/group-of-many-streams-never-delivered.md)
 - [A test of half-closing HTTPS clients failed now and then](bugs/half-close-test-flaked.md)
+- [A half-closed client was refused for being asked whether it still reads](bugs/half-closed-client-was-refused-for-being-asked.md)
 - [A split while keys were freed lost a count](bugs/half-freed-counter-lost-a-count.md)
 - [Half-full packets waste a full link (open)](bugs/half-full-packets-waste-a-full-link.md)
 - [A site that was linked but never joined held up expiry and corrections](bugs/half-met-site-held-up-expiry.md)
@@ -506,6 +530,7 @@ By the name of the file.
 - [A merge's percentage was false](bugs/merge-percentage-was-false.md)
 - [Rows that a merge brought in a gap of the events gave none](bugs/merged-entries-gave-no-event.md)
 - [Members that a merge brought gave no event](bugs/merged-members-gave-no-event.md)
+- [A message was lost if its host had stamped it before the subscriber's node met that host](bugs/message-was-lost-before-its-host-was-met.md)
 - [A keeper's MGET read across a gap](bugs/mget-read-across-a-gap.md)
 - [MGET showed half an MSET in a merge, or for a whole split](bugs/mget-torn-in-a-merge-or-split.md)
 - [A node with no `settings.json` had no password or TLS](bugs/missing-settings-dropped-the-password.md)
@@ -515,6 +540,7 @@ By the name of the file.
 - [A cache that changed sides served a value that it knew was old](bugs/moved-cache-served-what-it-knew-was-old.md)
 - [Folders that were stopped and moved locked a stock](bugs/moved-folders-locked-a-stock.md)
 - [A break nearby, on a long path, excused a due write](bugs/near-break-on-a-long-path.md)
+- [A cut merge listed members that had never lost](bugs/needless-conflicts-after-a-cut.md)
 - [A gateway's new address warned of a dead path for good](bugs/new-address-warned-of-a-dead-path.md)
 - [A grant from a new disk beat a revocation](bugs/new-disk-beat-a-revocation.md)
 - [A group that was made anew or rewound skipped entries](bugs/new-group-skipped-entries-after-a-merge.md)
@@ -562,6 +588,7 @@ By the name of the file.
 - [An overwrite of large fields never ended](bugs/overwrite-of-large-fields-never-ended.md)
 - [An overwrite of another type showed a placeholder, and dropped a write](bugs/overwrite-showed-a-placeholder.md)
 - [Overwrites filled the disks for good](bugs/overwrites-filled-the-disks.md)
+- [Overwriting many expired members listed their old values](bugs/overwriting-expired-members-listed-them.md)
 - [A host that owed a backlog changed its view in every pass](bugs/owing-host-flooded-adverts.md)
 - [Atoll's own commands ignored the categories of types](bugs/own-commands-escaped-categories.md)
 - [A parcel was built twice](bugs/parcel-built-twice.md)
@@ -576,6 +603,7 @@ By the name of the file.
 - [A cache's PEEK gave too low an age](bugs/peek-age-too-low.md)
 - [A site that had fallen behind called its old values fresh](bugs/peek-hid-a-sites-lag.md)
 - [A pending entry was shown as deleted in a merge](bugs/pending-entry-was-shown-as-deleted.md)
+- [An uncertain change of deadline took its pin's, though that was out of date](bugs/pin-revived-a-deadline.md)
 - [A node pinned as a cache took a keeper's place](bugs/pinned-cache-took-a-place.md)
 - [A pipeline of writes to small hashes was refused in a merge](bugs/pipeline-of-hsets-was-refused-in-a-merge.md)
 - [A pipeline that read its own writes ran out of time](bugs/pipeline-that-read-its-writes-was-refused.md)
@@ -596,6 +624,7 @@ By the name of the file.
 - [A slow app's watched values grew old in its socket](bugs/raw-watch-piled-up-in-the-socket.md)
 - [In a merge, a read went back on what a script had shown](bugs/read-went-back-after-a-script-in-a-merge.md)
 - [A reader got one writer's entries out of order](bugs/reader-got-one-writers-entries-swapped.md)
+- [A reader whose ID was past the end of its expired stream got nil for older entries](bugs/reader-past-an-ended-stream-got-nil.md)
 - [Consumers that read their own pending entries stopped all writes](bugs/reading-own-pending-stopped-all-writes.md)
 - [The README's test command failed on an idle machine](bugs/readme-tests-starved-each-other.md)
 - [/readyz said 200 while a stopping node refused every read](bugs/ready-while-stopping.md)
@@ -640,6 +669,7 @@ By the name of the file.
 - [Three kinds of resend escaped the guard](bugs/resends-that-escaped-the-guard.md)
 - [A resent `ACL DELUSER` was confirmed unsaved](bugs/resent-deluser-was-unsaved.md)
 - [A resent increment of a field counted zero times](bugs/resent-field-increment-counted-zero-times.md)
+- [A put that was resent with its token was spent twice](bugs/resent-put-was-spent-twice.md)
 - [A restore under one ID left a stock empty](bugs/resent-restore-left-a-stock-empty.md)
 - [RESET kept a connection open with no password](bugs/reset-and-auth.md)
 - [`RESET` left a ceiling and a refused token](bugs/reset-kept-a-ceiling.md)
@@ -648,6 +678,7 @@ By the name of the file.
 - [A restart in a split forgot a gap](bugs/restart-forgot-a-gap.md)
 - [A restart forgot an increment whose reply was not delivered](bugs/restart-forgot-undelivered-reply.md)
 - [A keeper's restart changed the versions of keys that nobody wrote](bugs/restart-lifted-versions.md)
+- [After a cut merge, a keeper that restarted hid a conflict](bugs/restarted-keeper-hid-a-conflict.md)
 - [A keeper that had missed a write gave its next OK with no wait for another site](bugs/restarted-keeper-waited-for-no-site.md)
 - [Keepers that restart behind, and then a break: looked at, not changed](bugs/restarted-keepers-then-a-break.md)
 - [A restart of a site's new nodes made its old keepers drop every copy](bugs/restarting-successors-dropped-copies.md)
@@ -669,11 +700,13 @@ By the name of the file.
 - [Retiring a keeper stranded its shares](bugs/retired-keeper-stranded-its-shares.md)
 - [Retiring nodes by the manual lost writes](bugs/retiring-loses-writes.md)
 - [A retried renewal undid another app's DEL](bugs/retried-renewal-undid-a-logout.md)
+- [A question that came back cost a write its second](bugs/returned-question-refused-a-write.md)
 - [A node that restarted showed less than it had](bugs/returns-with-less.md)
 - [A revoked administrator kept its connection](bugs/revoked-admin-stayed-connected.md)
 - [A reworded refusal was no longer final](bugs/reworded-refusal-was-no-longer-final.md)
 - [Nodes too small for the store stopped new keys, or their own reads](bugs/room-small-nodes.md)
 - [A rough trim was refused for good](bugs/rough-trim-was-refused-for-good.md)
+- [A hidden row was never tidied](bugs/row-was-never-tidied.md)
 - [A rule with no effect got `OK`](bugs/rule-with-no-effect.md)
 - [A break that a satellite bridges between two small nodes gave a second host](bugs/satellite-bridge-gave-two-hosts.md)
 - [A scan listed the reserved key of a row](bugs/scan-listed-a-rows-key.md)
@@ -684,6 +717,7 @@ By the name of the file.
 - [A script's own error passed for a refusal](bugs/scripts-error-passed-for-a-refusal.md)
 - [A script's big numbers and verbatim strings came as plain strings](bugs/scripts-lost-two-resp3-types.md)
 - [Scripts shared one TIME](bugs/scripts-shared-one-time.md)
+- [A second break hid the end of the first](bugs/second-break-hid-the-end-of-the-first.md)
 - [A side elected a host before its split was real](bugs/second-host-before-a-real-split.md)
 - [A second loser erased a field's conflict](bugs/second-loser-erased-a-fields-conflict.md)
 - [A second `MSET` hid that a site lacked the first](bugs/second-mset-hid-the-first.md)
@@ -701,11 +735,14 @@ By the name of the file.
 - [A node from a real split carried a short break's writes past the barrier](bugs/short-break-rode-with-a-restart.md)
 - [A Go client with short deadlines never left a silent node](bugs/short-deadlines-never-left-a-silent-node.md)
 - [A new Go client with short deadlines was never served a read](bugs/short-deadlines-never-passed-the-first-read.md)
+- [A hash with a very short deadline filled its head (partly fixed)](bugs/short-lives-filled-a-head.md)
 - [A settings file that was cut short stopped the next start](bugs/short-settings.md)
 - [With a short timeout, a new connection missed its app's write](bugs/short-timeout-missed-own-write.md)
+- [A shorter author broke old checkpoints](bugs/shorter-author-broke-old-checkpoints.md)
 - [`serve --show-settings` passed files that could not start](bugs/show-settings-passed-bad-files.md)
 - [A silence ended though nobody had heard the silent nodes](bugs/silence-ended-with-no-word.md)
 - [One stalling gateway stopped every read for 2.5 s](bugs/silence-went-round.md)
+- [Silent keepers passed for merged](bugs/silent-keepers-passed-for-merged.md)
 - [A write seemed to be saved without a sync: refuted](bugs/simulator-missed-a-synced-batch.md)
 - [A site that slept through a mesh's first change of users served `default`](bugs/site-slept-through-the-first-users.md)
 - [Old keepers dropped their copies before larger new nodes had theirs](bugs/site-without-a-copy.md)
@@ -759,6 +796,7 @@ By the name of the file.
 - [Sweeps during the fixes for release 0.4](bugs/sweeps-of-0.4.md)
 - [A take, a put and a take in one transaction were never accepted](bugs/take-put-take-was-refused.md)
 - [Takes were refused for some seconds after a holder restarted in a merge](bugs/takes-refused-after-a-restart-in-a-merge.md)
+- [Takes were refused while a restarted holder caught up](bugs/takes-waited-for-a-restarted-holder-to-catch-up.md)
 - [A member's tally began again after a `DEL`](bugs/tally-began-again-after-a-delete.md)
 - [A site that rejoined over a thin link could not use its own collections](bugs/thin-merge-refused-collection-writes.md)
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
@@ -776,6 +814,7 @@ By the name of the file.
 - [Five misleading tools that a new operator still found](bugs/tools-that-still-misled.md)
 - [After a cut merge, a transfer's totals can show half of another (open)](bugs/totals-show-half-a-transfer.md)
 - [One transaction deposed host after host](bugs/transaction-deposed-the-host.md)
+- [A transaction that read two keys was refused while only its host was still merging](bugs/transaction-refused-while-only-its-host-merged.md)
 - [A transaction's reply had no bound](bugs/transaction-reply-had-no-bound.md)
 - [A queue that the far site had trimmed delivered nothing in a merge](bugs/trimmed-queue-delivered-nothing-in-a-merge.md)
 - [A tunnel listed after 26 container bridges was never used](bugs/tunnel-behind-container-bridges.md)
@@ -803,6 +842,7 @@ By the name of the file.
 - [A busy ioredis app counted twice after its node was killed](bugs/unread-reply-at-a-kill.md)
 - [Storms that "did not converge" with equal data](bugs/unsettled-spare-keeper.md)
 - [A vacated head lost to a third site's, and took its members with it](bugs/vacated-head-lost-its-members.md)
+- [A string's version fell when another island freed the head beside it](bugs/version-fell-with-a-freed-head.md)
 - [A node waited for good for records that had been discarded](bugs/void-records-barred-reads.md)
 - [A voided restore let a stock overspend in the next split](bugs/voided-restore-let-a-stock-overspend.md)
 - [Fetches that waited for room slowed each other](bugs/waiting-fetches-slowed-each-other.md)
@@ -812,12 +852,14 @@ By the name of the file.
 - [A guarded DEL removed merged members that nobody had seen](bugs/watch-missed-merged-members.md)
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
 - [`init` accepted a well-known phrase as the secret](bugs/well-known-secret.md)
+- [What a million of the explorer's histories found](bugs/what-a-million-histories-found.md)
 - [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
 - [A woken node served `default` after it was turned off](bugs/woken-node-served-default.md)
 - [A watch went back, and an ID ran twice, in a merge behind a thin link](bugs/word-of-a-write-took-a-watch-back.md)
 - [A write after an expiry erased a renewed member](bugs/write-after-an-expiry-erased-a-renewed-member.md)
 - [A write just after an uncertain one beat another island's later write](bugs/write-after-doubt-beat-a-later-one.md)
 - [After a thin link failed, a write built on an older row than its app had seen](bugs/write-built-on-an-older-row.md)
+- [A write listed a member that had come back](bugs/write-listed-a-member-that-had-come-back.md)
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
 - [A transaction that wrote its keys showed half of a transfer](bugs/writing-transaction-showed-half-a-transfer.md)
 - [A written-off site's edit joins a later hash of that name](bugs/written-off-edit-joins-a-remade-hash.md)

@@ -61,6 +61,7 @@ The first loses a confirmed write that the guarantees say comes back, so it is l
 | It gained a renewal that does not bring back an expired count | Narrowed. It stands as a trade, since the safe rule stops limiters with no end |
 | A trade on the order of unparsed writes | Taken out; see below |
 | `XREAD` stops at a cut merge, and a short page is `STALE` | More refusals, each with a way on. The promise of order is wider |
+| [A gateway shows what it only relayed](../bugs/a-gateway-shows-what-it-only-relayed.md) | No promise is broken. The split is real, each keeper serves what it has, and all have the write within 2 s. The checker asks for more, and was left as it is |
 | A clock that never agreed corrects the mesh at once | Changed. A majority of new nodes with one wrong time now moves a right mesh clock at once, where the operator had 6 hours. Those two runs look the same |
 
 ## Pairs and trades
@@ -84,6 +85,8 @@ The first loses a confirmed write that the guarantees say comes back, so it is l
 |---|---|
 | A forgotten change of deadline, past 16 lives | "Deadlines", and a confirmed member can be lost |
 | A put or an increment past a token's 128 doubts | "Stocks hold" and "In order" |
+| An increment that is not listed once a `SET` has wiped the write that made it last, as in history 15120498 | "The other stays in the key's history". The model's own check has long excused this for a wiped `EXPIRE` |
+| A second break at a third site, within 0.5 s of the first | "Fresh", on paper |
 | A site with wrong clocks that booted twice | "The later write wins" |
 | A closed client's ordinary refusal, or its values past 16 MiB | Nothing: it was refused, and never confirmed. The value is in no history |
 | A member that stays listed after it has come back | Nothing. The history has more than it needs |

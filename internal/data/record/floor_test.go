@@ -60,3 +60,32 @@ func TestACounterThatGoesOnAfterADoubtEndsAsTheManualSays(t *testing.T) {
 		}
 	})
 }
+
+// Increments that a floor has carried to another base keep their life. So a loser's deadline can end the winner, and place its version.
+func TestACountersVersionRisesPastTheEndThatALoserGaveIt(t *testing.T) {
+	incr := record.Op{Kind: record.Incr, Delta: 1}
+	for _, loserIsReplaced := range []bool{false, true} {
+		north, south, west := newHost(1), newHost(2), newHost(3)
+		north.do(1, set("10"))
+		north.do(2, record.Op{Kind: record.Del})
+		deleted := north.state
+		south.do(3, record.Op{Kind: record.Incr, Delta: 1, Floor: 25})
+		north.state = record.Join(north.state, south.state)
+		north.do(30, incr)
+		south.do(31, expireAt(minute(1)))
+		west.state, north.state = north.state, record.Join(north.state, south.state)
+		if loserIsReplaced {
+			south.state = record.Join(south.state, deleted)
+			south.do(32, incr)
+			west.state = record.Join(west.state, south.state)
+		}
+		west.do(33, incr)
+		north.runTo(record.Clock{Now: minute(2)})
+		if show(north.state) != "(nil)" {
+			t.Fatalf("the counter is still %s", show(north.state))
+		}
+		if before, after := north.state.Version(), record.Join(north.state, west.state).Version(); after <= before {
+			t.Errorf("the version went from %s to %s", before, after)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A counter's version fell after a loser's deadline
+
+**Found by** `TestAVersionNamesOneValue`, in one of about 190,000 histories (seed 231784389).
+
+**Cause.** A floor carries increments to another island's `DEL`, and they keep their life there. So a loser's deadline could end the winner, which gave the key a version that lists places. A third island's increment then replaced the marked cell. Since no loser counted, the version was plain again, and so lower.
+
+**Fix.** A loser that has a step or a mark now counts, if its floor is above the top base (`hasPlainVersion`). A write that replaces it takes a step. Only such a write's record grows, by that step.
+
+| Option | Verdict |
+|---|---|
+| Every loser counts | A lesser `SET` can replace a loser unseen, and the version would be plain again. On paper. |
+| Every counter with a floor lists places | It changes the versions of counters that never had a deadline. Not built. |
+| A loser counts if its increments reach the winner | Chosen. A write that replaces it keeps the floor, or ranks above the winner. |
+
+**Test.** `TestACountersVersionRisesPastTheEndThatALoserGaveIt`.

@@ -53,11 +53,13 @@ func TestAHeadWithNoMemberLeftGivesNoDeadline(t *testing.T) {
 	}
 }
 
-// Site b archives the renewal before it hears of c's increment, which has ended there.
+// One site archives the renewal before it hears of c's increment, which has ended there. That site lists it too, as soon as it has it.
 func TestARenewedIncrementIsListedThoughItsRenewalHasGoneToTheHistory(t *testing.T) {
-	a, _ := afterTale(t, "b put string; a meets b; c meets b; a EXPIRE 999; b put string; c add string; c EXPIRE 3; b meets a; c waits 9; c reads; a meets c; b add string; a meets b")
-	if a.listed != 1+4 {
-		t.Errorf("it lists %d", a.listed)
+	const steps = "Y put string; Q meets Y; c meets Y; Q EXPIRE 999; Y put string; c add string; c EXPIRE 3; Y meets Q; c waits 9; c reads; Q meets c; Y add string; a meets b"
+	for renewer, archiver := range map[string]string{"a": "b", "b": "a"} {
+		if a, _ := afterTale(t, strings.NewReplacer("Q", renewer, "Y", archiver).Replace(steps)); a.listed != 1+4 {
+			t.Errorf("if %s has renewed it, a lists %d", renewer, a.listed)
+		}
 	}
 }
 

@@ -100,7 +100,7 @@ func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 			t.catch(e.Key, loser)
 		}
 	}
-	for _, loser := range before.Unrenewed(after) {
+	for _, loser := range append(before.Unrenewed(after), e.State.Unrenewed(after)...) { // either side may have had the renewal
 		if t.review > 0 && !slices.ContainsFunc(slices.Concat(e.Hidden, h.inMemory(e.Key)), loser.Is) {
 			t.catch(e.Key, loser)
 		}

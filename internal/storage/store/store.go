@@ -152,7 +152,8 @@ func (s *Store) joinLocked(group []record.Entry) {
 		if fillsCut {
 			losing = s.losersOf(e.Key, s.states.state(e.Key))
 		}
-		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, s.mayHideLoser(e.Key), func(before, after record.State) {
+		mayLose := s.mayHideLoser(e.Key) || e.State.Forked() && !record.IsRow(e.Key)
+		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, mayLose, func(before, after record.State) {
 			s.history.catchOrphans(e, s.shown(e.Key, before), after)
 			s.catchLost(e, before, after)
 		})

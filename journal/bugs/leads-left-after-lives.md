@@ -6,10 +6,8 @@ Each was seen on release 0.6.0's code, and none has a test that is expected to f
 
 | Lead | To repeat it |
 |---|---|
-| A counter's version falls, in 1 of about 190,000 histories. A cell with floored increments and no step is marked as ended by a loser's timer, and another island's next increment has a plain version. Giving every floored tally a placed version should end it; that was not tried | `go test ./internal/data/record -run AVersionNamesOneValue -rapid.seed=231784389` |
-| After a cut, a hash has a deadline where the oracle has none. Not traced | `go test ./internal/island/order -run AgreeWithTheModel -explored 1 -first-history 15045973` |
-| The model's own check finds an increment lost, when a `SET` wipes the write that had fused its life with a lasting one. It excuses that only for a wiped `EXPIRE` | The same, for 15120498 |
-| An island lists a renewed increment later than the model does | `go test ./internal/island/order -run AgreeWithTheModel -explored 1 -first-history 13040039`; see [what the explorer found](what-a-million-histories-found.md) |
+| After a cut, a hash has a deadline where the oracle has none. It is [the one that the heal gives](what-a-million-histories-found.md#the-last-three) | `go test ./internal/island/order -run AgreeWithTheModel -explored 1 -first-history 15045973` |
+| An island lists a renewed increment late, if it had the ended increment before it meets the renewal's island | See [what the explorer found](what-a-million-histories-found.md#the-last-three) |
 
 ## Scripts that pass by their seeds' timing
 

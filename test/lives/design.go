@@ -409,6 +409,8 @@ func (k *island) take(b *island, me, from, row, now int, next func() dot) {
 			k.rows[r] = join(k.rows[r], b.rows[r])
 		}
 	}
+	k.archive(k.unrenewed(mine, now))
+	k.archive(k.unrenewed(theirs, now))
 	if row < 0 {
 		k.archive(b.history)
 		k.held, k.heard[from] = k.held.join(b.held), k.heard[from].join(b.held)
@@ -418,6 +420,23 @@ func (k *island) take(b *island, me, from, row, now int, next func() dot) {
 			}
 		}
 	}
+}
+
+// unrenewed gives the string cells that a side showed before a merge, and whose timer a SET or DEL has since wiped with its write.
+// They have lost to that, though they may now pass for expired.
+func (k *island) unrenewed(before detail, now int) (lost []set) {
+	for _, s := range before.rivals[0] {
+		hasIt, seen := func(c *sib) bool { return c.lives&s.lives != 0 }, set(0)
+		for _, c := range where(k.running(), hasIt) {
+			seen |= c.timersSeen
+		}
+		isWiped := func(t named) bool { return t.time > now && seen>>t.id&1 == 0 }
+		wiped := slices.ContainsFunc(before.lives, func(c *sib) bool { return hasIt(c) && slices.ContainsFunc(c.timers, isWiped) })
+		if wiped && k.rows[0].has(s.dot) && s.rank < k.leastRank(str) {
+			lost = append(lost, total(s))
+		}
+	}
+	return lost
 }
 
 // chores archives losers, drops what is done with, notes the lives that show nothing, and drops those that nobody can bring back.

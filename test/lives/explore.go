@@ -131,7 +131,11 @@ func (w *world) do(s step) string {
 				kn.row[r] |= other.row[r]
 			}
 		}
-		if kn.head |= other.head; s.is == cut {
+		kn.head |= other.head
+		unwiped := *kn
+		unwiped.keepsWiped = true
+		w.everLost |= w.facts(w.oracle(unwiped).lost&(shown|theirs), func(f *fact) bool { return f.row == 0 })
+		if s.is == cut {
 			break
 		}
 		kn.whole |= other.whole
@@ -140,9 +144,7 @@ func (w *world) do(s step) string {
 		due := w.facts(kn.head, func(f *fact) bool { return f.do == expire && f.deadline <= w.now })
 		owed := map[bool]set{true: shown}[due&^mine.head == 0] | map[bool]set{true: theirs}[due&^other.head == 0]
 		for _, i := range each(kn.head) {
-			if owed &^= w.took[i]; w.log[i].clears && w.facts(w.log[i].knew.head, func(f *fact) bool { return f.do == expire && f.typ == str }) != 0 {
-				owed &^= w.facts(owed, func(f *fact) bool { return f.row == 0 && f.stamp < w.now-short }) // a SET or DEL has wiped its renewal
-			}
+			owed &^= w.took[i]
 		}
 		w.owed = owed
 		if _, shown, listed := w.seen(s.at); owed&^shown&^listed != 0 && k.whole() && w.off < 0 {

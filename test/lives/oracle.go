@@ -11,6 +11,8 @@ type known struct {
 	claimed set
 	// forgetsLosers has a string that has lost take its timers along when a write archives it. A product may keep them in its cell.
 	forgetsLosers bool
+	// keepsWiped has a SET or DEL leave the timers that it saw. So a value that a side showed by those has lost to it, and not expired.
+	keepsWiped bool
 }
 type fact struct {
 	command
@@ -40,7 +42,7 @@ func (w *world) facts(s set, is func(*fact) bool) (out set) {
 func (w *world) fate(k known, id int) (lives set, deadline int, late bool) {
 	counts := k.head
 	for _, i := range each(k.head) { // a SET or DEL wipes the string commands that it saw, except for what a rival has built on
-		if w.log[i].clears {
+		if w.log[i].clears && !k.keepsWiped {
 			counts &^= w.facts(w.log[i].knew.head, func(f *fact) bool { return f.typ == str })
 		}
 		if k.forgetsLosers {

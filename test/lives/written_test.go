@@ -41,6 +41,7 @@ var written = []writtenHistory{
 	{"If a counter expires on both sides", "013", 3, "a:add/R/50=1 all a:add/R/0=2 b:add/R/0=4 tick a:add/R/0=50 b<a/1 a<b/1 b<a/3 a<b/3 tick", "R=50 |"},
 	{"If a site that was written off: hash", "1", 3, "a:put/R/0=1 a:put/S/0=2 all c:put/S/0=9 a:del/0/0 c:off a:tidy b<a a<b a:tidy b<a a:put/R/0=5", "R=5 | 9"},
 	{"A log counts on from an older copy of its tally", "3", 3, "a:add/R/0=1 b<a a:add/R/0=2 c<a a:del/0/0 c:add/R/0=4 b:add/R/0=8 a<b a:add/R/0=16", "R=31 |"},
+	{"A SET wipes the write that made a count last", "0", 3, "a:add/R/50=1 c:add/R/0=2 c<a a:add/R/0=4 c:add/R/0=8 a<c tick c:put/R/0=100 a<c", "R=100 | 5"},
 	{"merging.md: DECRBY, DECRBY", "013", 3, "a:put/R/0=40 all a:add/R/0=-5 b:add/R/0=-3", "R=32 |"},
 	{"merging.md: SET, DECRBY", "013", 3, "a:put/R/0=40 all a:put/R/0=50 b:add/R/0=-3", "R=50 | 37"},
 	{"merging.md: SET and DECR twice", "013", 3, "a:put/R/0=40 all a:put/R/0=50 a:add/R/0=-1 b:put/R/0=60 b:add/R/0=-2", "R=58 | 49"},

@@ -48,7 +48,7 @@ func explore(t *testing.T, count int, differs func(seed int) string) {
 
 // journal/bugs/what-a-million-histories-found.md says what was wrong with each.
 func TestHistoriesThatOnceDiffered(t *testing.T) {
-	for _, seed := range []int{10096895, 10100531, 10114723, 10040327, 10042883, 10114649, 10079064, 10384094, 10454919, 10565169, 10366445, 10211539} {
+	for _, seed := range []int{10096895, 10100531, 10114723, 10040327, 10042883, 10114649, 10079064, 10384094, 10454919, 10565169, 10366445, 10211539, 13040039, 15120498} {
 		if fault := lives.Explore(seed, newIslands); fault != "" {
 			t.Error(fault)
 		}

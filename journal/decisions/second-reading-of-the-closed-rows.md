@@ -36,6 +36,7 @@ Most changes are stricter, or follow a new signature. These are not:
 | `transfers-stop-after-a-cut-merge` is expected to fail | That transfers go on after a cut merge. It passed before | The price of exact totals, and listed |
 | `withoutSilence` runs a script again, up to ten times, if it failed and took over 10 ms | A wrong answer that shows only in slow runs, whatever it is. A steady one still fails | Left. A pause does allow other answers, but the test does not check that it got one of those |
 | `endedByAWipedTimer`, in the explorer | An expired string that is listed needlessly after a `SET` or `DEL`. It excuses no loss | The product's behaviour is now listed |
+| The oracle lets a string be listed if it showed by a timer that a `SET` has wiped | A needless conflict of that kind. In exchange the check for losses has lost its excuse for them | Stricter where it matters |
 | The cases that overtake a short pipeline on one node | The guards: the writes now keep their order. Two tests still reach the guards, through unparsed input | Left |
 | `TestAnArchivedMemberOfALifeThatWasOverrunStaysListed` has one more meeting | That site b lists the member before a has merged b. *Run:* with the old story a lists it and b does not, and after that meeting both do | No promise is lost |
 | The script of a host's death judges the backlog's last record | The record just before the last write, which may now come early | As strict: it still judges a write that is overdue |
@@ -85,7 +86,6 @@ The first loses a confirmed write that the guarantees say comes back, so it is l
 |---|---|
 | A forgotten change of deadline, past 16 lives | "Deadlines", and a confirmed member can be lost |
 | A put or an increment past a token's 128 doubts | "Stocks hold" and "In order" |
-| An increment that is not listed once a `SET` has wiped the write that made it last, as in history 15120498 | "The other stays in the key's history". The model's own check has long excused this for a wiped `EXPIRE` |
 | A second break at a third site, within 0.5 s of the first | "Fresh", on paper |
 | A site with wrong clocks that booted twice | "The later write wins" |
 | A closed client's ordinary refusal, or its values past 16 MiB | Nothing: it was refused, and never confirmed. The value is in no history |
@@ -93,11 +93,13 @@ The first loses a confirmed write that the guarantees say comes back, so it is l
 | The cost of a write grows with the square of its key's ended lives | Nothing, until the head is full. That refusal was listed |
 | Over 2 MiB of expired members from an older disk format | Nothing. It is a new refusal, where those went to the history |
 
+**A wrong guess.** History 15120498 was listed for a while as a lost increment. It was the model's fault, and the product lists that increment.
+
 ## Entries that leave out expired values
 
 The [join now takes the copy of a cell that has its value](../bugs/overwriting-expired-members-listed-them.md). It would lose data if a node held a cell's record and had only the bare copy. No way to that was found.
 
-- Every path from one state to another goes through `Covers`, `Join` or `Within`, and each knows of bare cells.
+- The paths that were read, in the store, the replay, the parcels and the host, all go through `Covers`, `Join` or `Within`, and each knows of bare cells.
 - *Run:* 3,000 random histories of three hosts, which took each other's batches out of order, and wrote, renewed and ran chores with those gaps. A store had a bare cell after 23,000 of their steps. None had one whose record it held, or at the end, and all batches in a shuffled order gave the same state.
 - Each history was also played with small values, which are never left out. Four listed one value less with large ones. In each, a write that had seen that value had replaced it.
 - *Run:* the simulator's tests of collections under crashes and cut merges, on new seeds, with every value counted as large. Stores kept a bare cell 154 times, never with its record. None gave a wrong answer, but two seeds failed. One waited 5.8 s for a write on a flapping link, which was not traced. The other [left a row untidied](../bugs/row-was-never-tidied.md), with no bare cell in it.

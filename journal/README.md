@@ -842,6 +842,7 @@ By the name of the file.
 - [A busy ioredis app counted twice after its node was killed](bugs/unread-reply-at-a-kill.md)
 - [Storms that "did not converge" with equal data](bugs/unsettled-spare-keeper.md)
 - [A vacated head lost to a third site's, and took its members with it](bugs/vacated-head-lost-its-members.md)
+- [A counter's version fell after a loser's deadline](bugs/version-fell-after-a-losers-deadline.md)
 - [A string's version fell when another island freed the head beside it](bugs/version-fell-with-a-freed-head.md)
 - [A node waited for good for records that had been discarded](bugs/void-records-barred-reads.md)
 - [A voided restore let a stock overspend in the next split](bugs/voided-restore-let-a-stock-overspend.md)

@@ -20,7 +20,7 @@
 | A resend counts twice | **Open** past a million IDs, and past a token's 128 doubts |
 | A written-off site's new keys lose | **Open** past 1.4 million freed keys |
 | An old disk vouches for what it has lost | **Open** for the last second, or the last minute after a common power cut. A later snapshot is a trade |
-| A stream's order | Fixed. A reader that crosses to a side whose stream has ended is **open** |
+| A stream's order | **Open.** The old swaps are fixed. But a reader that crosses a split can skip or repeat entries in silence, and a gap in the feed can strand one. The audit found the skips, which are the detour's, and this reading had missed them |
 
 ## Changed tests
 
@@ -61,7 +61,7 @@ The first loses a confirmed write that the guarantees say comes back, so it is l
 | The trade on snapshots gained "the second before" | Narrowed, and false; see below. Taken out |
 | It gained a renewal that does not bring back an expired count | Narrowed. It stands as a trade, since the safe rule stops limiters with no end |
 | A trade on the order of unparsed writes | Taken out; see below |
-| `XREAD` stops at a cut merge, and a short page is `STALE` | More refusals, each with a way on. The promise of order is wider |
+| `XREAD` stops at a cut merge, and a short page is `STALE` | More refusals, and a wider promise of order. The way on is wrong for a reader that has crossed the split |
 | [A gateway shows what it only relayed](../bugs/a-gateway-shows-what-it-only-relayed.md) | No promise is broken. The split is real, each keeper serves what it has, and all have the write within 2 s. The checker asks for more, and was left as it is |
 | A clock that never agreed corrects the mesh at once | Changed. A majority of new nodes with one wrong time now moves a right mesh clock at once, where the operator had 6 hours. Those two runs look the same |
 

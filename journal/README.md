@@ -223,6 +223,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 By the name of the file.
 
+- [A detour repeats and skips the entries of a reader that has crossed a split](bugs/a-detour-repeats-a-crossing-readers-entries.md)
 - [After a thin link fails, a gateway shows writes that its site gets up to 2 s later](bugs/a-gateway-shows-what-it-only-relayed.md)
 - [An epoch that opened long after a meeting passed for part of the split](bugs/a-late-epoch-passed-for-the-splits.md)
 - [A link took a full queue for part of its path, and then lost half its packets](bugs/a-link-hid-a-full-queue.md)

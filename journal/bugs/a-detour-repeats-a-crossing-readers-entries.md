@@ -1,6 +1,6 @@
-# A detour repeats and skips the entries of a reader that has crossed a split
+# A detour repeated and skipped the entries of a reader that has crossed a split
 
-**Open.** The audit found it in one run of `-plays errands -seeds 1 -roles auto`, in one reader: 36 entries came twice, and 823 never came.
+The audit found it in one run of `-plays errands -seeds 1 -roles auto`, in one reader: 36 entries came twice, and 823 never came.
 
 | Time | What that reader got |
 |---|---|
@@ -12,4 +12,8 @@
 
 The manual promises that such a reader gets every entry once. The ID in the error seems to suit a reader that has all of this side's entries and none of the other's. This one had the reverse.
 
-The cause was not traced in the code, and there is no case yet. A merge over a thin link may do the same.
+**Cause.** A reader whose ID was in no run here got the detour from the stream's tips. That is right for a reader from a time, which has had all that is here. This one's ID was another island's.
+
+**Fix.** It is told to wait, or to go on from `0` and get some entries again.
+
+**Test.** `TestAReaderFromAnotherIslandIsOfferedNoDetour` failed before. The random histories had missed it, since their readers never change sites.

@@ -94,10 +94,14 @@ func (s *stream) splitRefusal(end ID) string {
 	} else if r == nil {
 		from, _ = s.tips()
 	}
-	for _, end := range from {
-		if way := s.detourFrom(end); way != (ID{}) && s.mayRepeat(end, way) {
+	for _, at := range from {
+		switch way := s.detourFrom(at); {
+		case way == ID{}:
+		case r == nil && end.minted(): // by another island, so its reader has not had what comes before the detour
+			return s.acrossSplit("0 and get some entries again")
+		case s.mayRepeat(at, way):
 			return s.acrossSplit(way.String() + " and get some entries again")
-		} else if way != (ID{}) {
+		default:
 			return s.acrossSplit(way.String() + " to get this side's first")
 		}
 	}

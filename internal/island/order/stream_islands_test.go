@@ -307,6 +307,31 @@ func TestTwoSidesThatAddInTurnShareARun(t *testing.T) {
 	}
 }
 
+// A detour is for a reader that has had its own side's entries up to there.
+func TestAReaderFromAnotherIslandIsOfferedNoDetour(t *testing.T) {
+	a := newArchipelago(t, 0)
+	a.regroup([]int{0, 1, 2})
+	for site := range 3 {
+		a.add(2-site, false, record.State{})
+	}
+	crossing := &islander{site: 2, hasty: true, got: map[int]bool{}}
+	a.read(crossing, 0)
+	a.regroup([]int{0, 0, 2})
+	a.add(0, false, record.State{})
+	a.regroup([]int{0, 1, 2})
+	a.tend(0)
+
+	refusal := a.sites[0].ask(nil, "XREAD STREAMS k %s", crossing.cursor).Refusal
+	if !strings.HasSuffix(refusal, "go on from 0 and get some entries again") {
+		a.failf("a reader that has had none of this side's entries is told %q", refusal)
+	}
+	crossing.site = 0
+	a.regroup([]int{0, 0, 0})
+	if a.settle(crossing); len(crossing.got) != len(a.added) {
+		a.failf("a reader that has waited has %v", crossing.got)
+	}
+}
+
 // A reader gets each entry once. Unless it has asked for a detour, it gets each island's in order, and each writer's.
 // A group gets each writer's in order. After a cut, both can get all that their own site has added.
 func TestAStreamHasOneOrderThroughCutMerges(t *testing.T) {

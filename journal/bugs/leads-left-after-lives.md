@@ -41,3 +41,16 @@ A key carries its ended lives until a roll call, and each write decodes and enco
 ## The main job's first merge
 
 In one run of `tidewater`, the merge at 65 s could be read everywhere only after 150.9 s. A site may have [left the feed and stayed off it](../decisions/when-a-parcel-is-joined.md).
+
+## The wait at a heal
+
+With [the import's deadline](../decisions/when-a-parcel-is-joined.md) and [the keeper's window](../decisions/an-overload-ends.md), the first merge is readable after 21.3 s in three runs. But heals wait longer. These are the longest waits in seconds, in two calm runs of each build, in turn:
+
+| Event | 0.5.0 | Now |
+|---|---|---|
+| The heal at 65 s | 2.72; 1.73 | 3.35; 4.16 |
+| The kill at 95 s | 2.63; 2.29 | 1.68; 1.80 |
+| The split at 175 s | 4.99; 5.19 | 5.62; 5.28 |
+| The heal at 190 s | 3.41; 4.87 | 6.58; 6.82 |
+
+Nobody has traced it. Neither change has been measured alone at full size, and joining at once had raised such waits to 15 s. With 853 s of processor time withheld, every event still waited 12 to 14 s.

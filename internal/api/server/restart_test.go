@@ -223,6 +223,7 @@ func TestAKillCostsAClientThatWaitsForEachReplyOnlyItsLastIncrement(t *testing.T
 	f := start(t, Config{Folder: folderAt(t, dir), Boot: sameBoot})
 	c := f.dial()
 	for range 30_000 { // so the log starts again
+		c.SetDeadline(time.Now().Add(20 * time.Second)) // for each reply, since the machine decides how long all take
 		c.script("INCR a", ":...")
 	}
 	f.stall()

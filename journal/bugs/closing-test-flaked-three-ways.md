@@ -10,3 +10,5 @@ CI failed once on `TestAWriteThatComesWithItsClientsCloseIsPutInOrder`: a closed
 
 The first guess was a reset that came between a `poll` and the look at the send queue. But a reset acks nothing.
 The third cause threatens every test of the guards. Its cure is to run the app port in virtual time.
+
+Two more tests of the app port then failed under the race detector, both by their own clocks. One made 30,000 round trips under one deadline of 20 s, and they take 15 to 30 s there. Each now has its own. The other needed its rival within a silence of 1 s, and could take longer than that to fill a table. Its silence now reaches back to its start.

@@ -13,11 +13,15 @@ import (
 
 // closesAfterSilence sends a write with its close, on a connection that has been silent for a second. It gives the reply.
 func (f *fake) closesAfterSilence(t *testing.T, command string, gone bool) string {
+	return f.closesAfter(t, time.Second, command, gone)
+}
+
+func (f *fake) closesAfter(t *testing.T, silence time.Duration, command string, gone bool) string {
 	ours, theirs := connectedSockets(t)
 	if sendWithClose(theirs, command); gone {
 		theirs.Close()
 	}
-	f.serveNow(ours, time.Second)
+	f.serveNow(ours, silence)
 	reply, _ := io.ReadAll(theirs)
 	return string(reply)
 }
@@ -25,7 +29,8 @@ func (f *fake) closesAfterSilence(t *testing.T, command string, gone bool) strin
 // A proxy acks for an app that has gone, so it looks like a script that waits.
 func TestAForgottenKeysRivalIsToldFromOtherKeys(t *testing.T) {
 	f := start(t, Config{})
-	app := f.dial()
+	app, began := f.dial(), time.Now()
+	silence := func() time.Duration { return time.Since(began) + time.Second } // since before all these writes, however long they take
 	app.script("SET k later", "+OK")
 	machine := machineOf(app.LocalAddr())
 	f.server.starting.Lock()
@@ -33,10 +38,10 @@ func TestAForgottenKeysRivalIsToldFromOtherKeys(t *testing.T) {
 		f.server.rivals.Note(guard.Writer{Machine: machine}, []record.Op{{Key: fmt.Append(nil, i)}}, f.Now())
 	}
 	f.server.starting.Unlock()
-	f.closesAfterSilence(t, "SET k held", false)
+	f.closesAfter(t, silence(), "SET k held", false)
 	app.script("GET k", "later")
 	for i := range 20 {
-		f.closesAfterSilence(t, fmt.Sprint("SET new", i, " 1"), i%2 == 0)
+		f.closesAfter(t, silence(), fmt.Sprint("SET new", i, " 1"), i%2 == 0)
 		app.script(fmt.Sprint("GET new", i), "1")
 	}
 }

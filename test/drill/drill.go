@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -162,8 +164,9 @@ func (d *drill) exercise(ctx context.Context) (end ending, err error) {
 
 	end = d.settle(ctx)
 	d.facts.Sightings = watcher.stop()
-	for step, visible := range merges.stop() {
-		d.facts.Steps[step].Visible = &visible
+	for step, times := range merges.stop() {
+		d.facts.Steps[step].Readable = times
+		d.facts.Steps[step].Visible = new(slices.Max(slices.Collect(maps.Values(times))))
 	}
 	d.compareTypes(ctx)
 	return end, ctx.Err()

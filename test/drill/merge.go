@@ -20,8 +20,11 @@ type mergeTimer struct {
 	running sync.WaitGroup
 
 	mu      sync.Mutex
-	visible map[int]time.Duration // by step
+	visible map[int]readable // by step
 }
+
+// readable is when each node, by its index, first served all of a merge.
+type readable = map[int]time.Duration
 
 // merge is an island, and the earlier islands that went into it.
 type merge struct {
@@ -31,7 +34,7 @@ type merge struct {
 
 func (d *drill) newMergeTimer(ctx context.Context, w *watcher) *mergeTimer {
 	ctx, cancel := context.WithCancel(ctx)
-	return &mergeTimer{d: d, watcher: w, ctx: ctx, cancel: cancel, visible: map[int]time.Duration{}}
+	return &mergeTimer{d: d, watcher: w, ctx: ctx, cancel: cancel, visible: map[int]readable{}}
 }
 
 // findMerges lists the islands that hold nodes of several earlier ones. A node
@@ -59,13 +62,19 @@ func (t *mergeTimer) begin(step int, at time.Duration, before, after []int) (par
 	t.running.Go(func() {
 		errs := make([]error, len(merges))
 		var all sync.WaitGroup
+		times := readable{}
+		served := func(node int) {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			times[node] = t.d.now() - at
+		}
 		for i, m := range merges {
-			all.Go(func() { errs[i] = t.await(m) })
+			all.Go(func() { errs[i] = t.await(m, served) })
 		}
 		if all.Wait(); errors.Join(errs...) == nil {
 			t.mu.Lock()
 			defer t.mu.Unlock()
-			t.visible[step] = t.d.now() - at
+			t.visible[step] = times
 		}
 	})
 	return partsOf(merges)
@@ -80,7 +89,7 @@ func partsOf(merges []merge) (parts [][]int) {
 
 // await returns once each node serves all parts' tokens, or is itself out of
 // service. If a later split interrupts the merge, that takes until the next heal.
-func (t *mergeTimer) await(m merge) error {
+func (t *mergeTimer) await(m merge, served func(node int)) error {
 	var sources []int
 	for _, part := range m.parts {
 		sources = append(sources, t.source(part))
@@ -99,6 +108,7 @@ func (t *mergeTimer) await(m merge) error {
 		return errors.New("a part's node failed before it gave its token")
 	}
 	return t.d.each(t.ctx, m.nodes, len(m.nodes), func(node int, c *load.Client) error {
+		defer served(node)
 		return t.persist(node, func() error {
 			_, err := c.Token(tokens...)
 			return err
@@ -130,7 +140,7 @@ func (t *mergeTimer) persist(node int, try func() error) error {
 }
 
 // stop gives up on merges that are still not visible, and returns the others.
-func (t *mergeTimer) stop() map[int]time.Duration {
+func (t *mergeTimer) stop() map[int]readable {
 	t.cancel()
 	t.running.Wait()
 	return t.visible

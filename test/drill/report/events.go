@@ -20,6 +20,7 @@ const (
 type cost struct {
 	outage    time.Duration
 	uncertain int64
+	longest   map[int]time.Duration // each node's outage
 }
 
 // charge adds a write to the steps in whose windows it was due. One that is due
@@ -39,6 +40,10 @@ func (f *Facts) charge(costs []cost, job load.Job) {
 			overtaken = job.Due >= next-windowBefore && job.End > next
 		}
 		costs[i].outage = max(costs[i].outage, job.End-job.Due)
+		if costs[i].longest == nil {
+			costs[i].longest = map[int]time.Duration{}
+		}
+		costs[i].longest[int(job.Node)] = max(costs[i].longest[int(job.Node)], job.End-job.Due)
 		if !overtaken && job.End > step.At {
 			costs[i].uncertain += int64(job.Doubts)
 		}
@@ -53,6 +58,7 @@ func (f *Facts) events(costs []cost) []Event {
 			events = append(events, Event{AtS: seconds(e.At), Do: string(e.Do), Detail: e.String(),
 				OutageS: seconds(costs[i].outage), Uncertain: costs[i].uncertain,
 				Merge: len(step.Parts) > 0, VisibleS: secondsOrNull(step.Visible), ChangedKeys: changed, ContestedKeys: contested,
+				OutageByNode: f.spread(costs[i].longest), VisibleByNode: f.spread(step.Readable),
 				KeeperS: secondsOrNull(f.keeperAgain(step.At, e))})
 		}
 	}

@@ -43,6 +43,8 @@ type Step struct {
 	Events  []scenario.Event // with their nodes resolved
 	Parts   [][]int          // the islands that it merged, if any
 	Visible *time.Duration   // nil if the merge never became visible
+
+	Readable map[int]time.Duration // the same for each node, in a local drill
 }
 
 // State is the true network from At on.

@@ -116,6 +116,9 @@ type Event struct {
 	Merge     bool     `json:"merge"`
 	VisibleS  *float64 `json:"visible_s"` // null unless it was a merge that became visible
 
+	OutageByNode  *Spread `json:"outage_by_node,omitempty"`
+	VisibleByNode *Spread `json:"visible_by_node,omitempty"`
+
 	ChangedKeys   []int    `json:"changed_keys,omitempty"`   // on each side of a merge
 	ContestedKeys int      `json:"contested_keys,omitempty"` // on several sides; counters aside
 	KeeperS       *float64 `json:"keeper_s,omitempty"`       // after a start with an empty disk

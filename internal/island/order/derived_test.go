@@ -88,6 +88,9 @@ func TestAnOverfullStoreRefusesDeliveriesAndTakesTheirEnds(t *testing.T) {
 	if host.Shortage = Overfull; status(deliver) != record.NoRoom {
 		t.Error("an overfull one grows")
 	}
+	if status("XADD k MAXLEN 2 * a 3") != record.NoRoom {
+		t.Error("an overfull one grows by the name of a trimmed entry")
+	}
 	for _, command := range []string{"XREADGROUP GROUP g c STREAMS k 0", "XACK k g " + id, "XDEL k " + id, "XTRIM k MAXLEN 0", "XGROUP DESTROY k g"} {
 		if got := status(command); got != record.Applied {
 			t.Errorf("%s has status %d", command, got)

@@ -8,7 +8,7 @@ type Shortage uint8
 // The shortages, by what they refuse.
 const (
 	Full        Shortage = iota // what makes the store larger
-	Overfull                    // a stream's deliveries too, which may pass the limit so that it can be drained
+	Overfull                    // a stream's deliveries and trimming adds too, which may pass the limit so that it can be drained
 	NoValues                    // any new value, which may take more of the disk than the one that it replaces
 	OnlyDeletes                 // increments too, since the disk has no room for the checkpoint that would clear its logs
 	noShortage
@@ -73,14 +73,15 @@ func (s *sequencer) refusedFrom(st *step) Shortage {
 	}
 }
 
-// weighRow adds up the bytes of the rows that a stream's command makes in a full store, less those that it removes.
+// weighRow adds up the bytes of the rows that a stream's command makes in a full store, less the values that it removes.
+// A removed row keeps its name until it is freed, which may be never.
 func (s *sequencer) weighRow(row *step) {
 	if s.NoRoom == "" {
 		return
 	}
 	switch old, exists := s.state(row).Value(nil); {
 	case exists && row.op.Kind == record.Del:
-		s.streamGrowth -= len(row.op.Key) + len(old)
+		s.streamGrowth -= len(old)
 	case !exists && row.op.Kind == record.Set:
 		s.streamGrowth += row.op.Size()
 	}

@@ -62,6 +62,8 @@ type Node interface {
 	Skipped() frontier.Frontier
 	// SendUp sends msg towards the elected node.
 	SendUp(now time.Duration, msg []byte)
+	// SendTo sends msg to a member, at most once.
+	SendTo(node string, msg []byte)
 }
 
 // Links is the part of the transport that the election uses.

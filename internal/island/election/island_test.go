@@ -129,6 +129,8 @@ func (n *node) SendUp(_ time.Duration, msg []byte) {
 	n.Send(n.Elected(), link.Write, msg)
 }
 
+func (n *node) SendTo(peer string, msg []byte) { n.Send(peer, link.Write, msg) }
+
 func (n *node) Send(peer string, _ link.Class, msg []byte) {
 	n.mesh.mail = append(n.mesh.mail, func() {
 		if !n.reaches(peer) {

@@ -14,8 +14,9 @@ import (
 // is a baton that exists once, and only in memory. A host passes it to its
 // standby, which alone knows where the log ends. The standby passes it to a
 // successor from its own island; in a merge it hands it back to its host, which
-// will want it at the next split. A baton whose holder dies is lost, and only
-// then does the mesh need another origin.
+// will want it at the next split. For the same reason, a successor that has a
+// spare gives that to the host whose log it goes on with. A baton whose holder
+// dies is lost, and only then does the mesh need another origin.
 
 // maxTaken bounds the memory of batons taken. A standby repeats its report only until it follows a newer epoch.
 const maxTaken = 64
@@ -32,6 +33,8 @@ type baton struct {
 	from epoch.Epoch
 	next frontier.Dot
 }
+
+func (b baton) message() []byte { return b.next.Append(b.from.Append([]byte{wire.KindBaton})) }
 
 // hasBaton reports whether this node's sealed duty has a baton to pass on.
 // What an island wrote from nothing must stay apart from all else, so it has none.
@@ -61,13 +64,13 @@ func (e *Elector) handBack() {
 	b := baton{e.following.Epoch, e.Node.NextDot()}
 	e.heir = epoch.Epoch{Number: b.from.Number} // no process
 	if e.linked(b.from.Host) {
-		e.Links.Send(b.from.Host, link.Write, b.next.Append(b.from.Append([]byte{wire.KindBaton})))
+		e.Links.Send(b.from.Host, link.Write, b.message())
 	} else {
 		e.take(b)
 	}
 }
 
-// OnBaton handles a baton that a standby hands back.
+// OnBaton handles a baton that a standby hands back, or a successor gives in return.
 func (e *Elector) OnBaton(r *wire.Reader) error {
 	b := baton{epoch.Read(r), frontier.ReadDot(r)}
 	if r.Done() == nil {
@@ -100,7 +103,18 @@ func (e *Elector) chooseStart(partial bool) frontier.Dot {
 	if i < 0 {
 		return frontier.Dot{Origin: e.Node.NewOrigin(), Seq: 1}
 	}
-	start := e.spares[i].next
+	used := e.spares[i]
 	e.spares = slices.Delete(e.spares, i, i+1)
-	return start
+	if used.from == e.following.Epoch {
+		e.giveInReturn(used.from.Host)
+	}
+	return used.next
+}
+
+// giveInReturn sends a spare baton to a former host, which has none left if it is cut off again.
+func (e *Elector) giveInReturn(former string) {
+	if former != e.ID && len(e.spares) > 0 && e.view.Member(former) != nil {
+		e.Node.SendTo(former, e.spares[0].message())
+		e.spares = e.spares[1:]
+	}
 }

@@ -124,5 +124,6 @@ func (n member) Whole() bool { return n.whole() }
 func (n member) Held() frontier.Frontier { return n.replica.Held() }
 
 func (n member) SendUp(now time.Duration, msg []byte) { n.sendUp(now, msg) }
+func (n member) SendTo(node string, msg []byte)       { n.sendTo(node, msg) }
 
 func (n member) Owed() frontier.Frontier { return n.barrier.Owed(n.replica.Held()) }

@@ -79,6 +79,8 @@ func (n *Node) toNode(now time.Duration, hops []string, msg []byte) error {
 		return n.holder.OnAsk(now, wire.NewReader(msg[1:]))
 	case msg[0] == wire.KindSettled:
 		return n.holder.OnSettled(wire.NewReader(msg[1:]))
+	case msg[0] == wire.KindBaton:
+		return n.elector.OnBaton(wire.NewReader(msg[1:]))
 	case msg[0] == wire.KindDeposit:
 		return n.onDeposit(wire.NewReader(msg[1:]))
 	case msg[0] == wire.KindDeposited:

@@ -6,6 +6,9 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -67,4 +70,21 @@ func Borrow() (giveBack func()) {
 		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // 0 is the thread's default
 		runtime.UnlockOSThread()
 	}
+}
+
+// nappers are the threads that may sleep without telling Go. Half of its processors stay free for other work.
+var nappers atomic.Int32
+
+var mostNappers = int32(runtime.GOMAXPROCS(0) / 2)
+
+// Nap sleeps for about a millisecond at most. A signal ends it early.
+// Where it can, it keeps its processor, which Go's monitor would otherwise hand to a thread that has nothing to do.
+func Nap(d time.Duration) {
+	timeout := unix.NsecToTimespec(int64(d))
+	if nappers.Add(1) <= mostNappers {
+		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+	} else {
+		_ = unix.Nanosleep(&timeout, nil)
+	}
+	nappers.Add(-1)
 }

@@ -59,11 +59,6 @@ func (p *poller) close() {
 	unix.Close(p.wake)
 }
 
-func sleep(d time.Duration) {
-	timeout := unix.NsecToTimespec(int64(d))
-	_ = unix.Nanosleep(&timeout, nil) // a signal only ends it early
-}
-
 // preferPromptWakeups asks for short time slices for this thread. On a busy
 // machine, Linux 6.12 and later then run it sooner after it wakes, with no
 // greater share of the processor. Older kernels ignore the hint.

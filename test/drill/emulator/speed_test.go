@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"atoll/test/drill/cores"
 	"atoll/test/drill/netmodel"
 	"atoll/test/drill/scenario"
 )
@@ -74,7 +75,7 @@ func (b *bench) offer(seed uint64, perS float64, span time.Duration) time.Durati
 		}
 	}
 	data, sent := make([]byte, 300), 0
-	for started := time.Now(); time.Since(started) < span; sleep(200 * time.Microsecond) {
+	for started := time.Now(); time.Since(started) < span; cores.Nap(200 * time.Microsecond) {
 		for ; sent < int(time.Since(started).Seconds()*perS) && time.Since(started) < span; sent++ {
 			f := flows[sent%len(flows)]
 			_, _ = b.conns[f.from].WriteToUDPAddrPort(data, f.to)

@@ -14,6 +14,7 @@ const (
 	shortestSleep = 50 * time.Microsecond
 	// A worker that must wake within this time anyway is not woken by arrivals,
 	// which spares the senders. The kernel's timestamps keep the delays exact.
+	// In a crowd every sleep is that long, so a packet is about half of it late. It is never early.
 	longestDeafSleep = 500 * time.Microsecond
 
 	packetBytes  = 1500      // larger packets are rare, and grow their buffer
@@ -23,9 +24,8 @@ const (
 // packet is a packet in flight.
 type packet struct {
 	due      time.Duration
-	order    uint64        // breaks ties, so that only jitter reorders packets
-	late     time.Duration // how late its crossing was
-	crossing bool          // due at the far site's LAN, not yet at its node
+	order    uint64 // breaks ties, so that only jitter reorders packets
+	crossing bool   // due at the far site's LAN, not yet at its node
 	from, to *socket
 	data     []byte
 }
@@ -60,7 +60,8 @@ func (w *worker) run(turn int) {
 	giveBack := cores.Borrow()
 	defer giveBack()
 	preferPromptWakeups()
-	if len(w.emulator.stations) > cores.Crowd {
+	crowd := len(w.emulator.stations) > cores.Crowd
+	if crowd {
 		cores.Confine(turn)
 	}
 	for {
@@ -74,7 +75,11 @@ func (w *worker) run(turn int) {
 		more := w.receive()
 		deaf := min(e.network.ShortestDelay(), longestDeafSleep)
 		e.mu.RUnlock()
-		if !more {
+		switch {
+		case more:
+		case crowd && deaf > shortestSleep && len(w.inFlight) > 0 && w.inFlight[0].due > w.now()-deaf:
+			cores.Nap(deaf)
+		default:
 			w.sleep(deaf)
 		}
 	}
@@ -88,7 +93,7 @@ func (w *worker) sleep(deaf time.Duration) {
 	switch wait := w.inFlight[0].due - w.now(); {
 	case wait <= 0:
 	case wait <= max(deaf, shortestSleep):
-		sleep(max(wait, shortestSleep))
+		cores.Nap(max(wait, shortestSleep))
 	default:
 		w.poller.wait(wait)
 	}
@@ -183,7 +188,6 @@ func (w *worker) deliverDue() {
 			return
 		}
 		p := heap.Pop(&w.inFlight).(*packet)
-		p.late += now - p.due
 		f := netmodel.Passed
 		switch {
 		case !w.open(p):
@@ -191,14 +195,14 @@ func (w *worker) deliverDue() {
 		case p.crossing:
 			var queued time.Duration
 			if queued, f = w.emulator.network.Arrive(now, p.route(), len(p.data)); f == netmodel.Passed {
-				p.crossing, p.due = false, now+queued
+				p.crossing, p.due = false, p.due+queued // so it is late once, not twice
 				w.schedule(p)
 				continue
 			}
 		case !send(p.from.fd, p.to.addr.Port(), p.data):
 			f = netmodel.Overrun
 		default:
-			_ = w.lateness.RecordValue(min(p.late, mostLateness).Microseconds()) // in range
+			_ = w.lateness.RecordValue(min(now-p.due, mostLateness).Microseconds()) // in range
 		}
 		w.counts[f]++
 		w.spare = append(w.spare, p)

@@ -103,7 +103,7 @@ func (w *worker) flush() {
 		if c.dirty = false; c.fd < 0 || len(c.out) == 0 {
 			continue
 		}
-		switch n, err := unix.Write(c.fd, c.out); err {
+		switch n, err := transfer(unix.SYS_SENDTO, c.fd, c.out); err {
 		case nil:
 			c.sent, c.out = true, c.out[:copy(c.out, c.out[n:])]
 		case unix.EAGAIN: // the poller says when there is room
@@ -124,7 +124,7 @@ func (w *worker) ready(fd int, readable, closed bool) {
 		w.markDirty(c)
 	}
 	for more := readable || closed; more && c.fd >= 0; {
-		n, err := unix.Read(fd, w.buffer)
+		n, err := transfer(unix.SYS_RECVFROM, fd, w.buffer)
 		w.readClock()
 		switch {
 		case err == unix.EAGAIN:

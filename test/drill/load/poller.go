@@ -5,8 +5,12 @@ import (
 	"fmt"
 	"net/netip"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"atoll/internal/api/wait"
+	"atoll/test/drill/cores"
 )
 
 // poller waits for sockets and for a steady tick. Go's own poller would cost a
@@ -15,6 +19,7 @@ import (
 type poller struct {
 	epoll, timer int
 	events       [256]unix.EpollEvent
+	more         bool // the last wait left some
 }
 
 func newPoller() (*poller, error) {
@@ -44,7 +49,23 @@ func (p *poller) wait(ready func(fd int, readable, closed bool)) error {
 	if err != nil && err != unix.EINTR {
 		return fmt.Errorf("load generator: %w", err)
 	}
-	for _, e := range p.events[:max(n, 0)] {
+	p.handle(p.events[:max(n, 0)], ready)
+	return nil
+}
+
+// look is wait for a worker in a crowd, which has no timer. It sleeps for nap whatever comes,
+// so that no reply wakes a thread. A wait then reads up to a tick too high.
+func (p *poller) look(nap time.Duration, ready func(fd int, readable, closed bool)) {
+	if nap > 0 && !p.more {
+		cores.Nap(nap)
+	}
+	events := wait.Epoll(p.epoll).Ready(p.events[:])
+	p.more = len(events) == len(p.events)
+	p.handle(events, ready)
+}
+
+func (p *poller) handle(events []unix.EpollEvent, ready func(fd int, readable, closed bool)) {
+	for _, e := range events {
 		if int(e.Fd) == p.timer {
 			var expirations [8]byte
 			unix.Read(p.timer, expirations[:]) // only to rearm it: the clock says which ticks are due
@@ -52,7 +73,15 @@ func (p *poller) wait(ready func(fd int, readable, closed bool)) error {
 		}
 		ready(int(e.Fd), e.Events&unix.EPOLLIN != 0, e.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0)
 	}
-	return nil
+}
+
+// transfer reads or writes a socket. That never blocks, so the runtime is not told.
+func transfer(call uintptr, fd int, data []byte) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 // dial starts a connection without blocking. An error is the fault of this

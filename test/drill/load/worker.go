@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/test/drill/check"
+	"atoll/test/drill/cores"
 )
 
 const (
@@ -85,11 +86,17 @@ func (w *worker) run() error {
 	defer w.poller.close()
 	defer w.abandonAll()
 	w.readClock()
-	w.fatal = w.poller.startTicks(tick - w.now%tick)
+	crowd := len(w.g.Home) > cores.Crowd
+	if !crowd {
+		w.fatal = w.poller.startTicks(tick - w.now%tick)
+	}
 	ready := w.ready
 	var lastOffer time.Duration
 	for due := tick; w.fatal == nil; {
-		if err := w.poller.wait(ready); err != nil {
+		if crowd {
+			w.readClock()
+			w.poller.look(due-w.now, ready)
+		} else if err := w.poller.wait(ready); err != nil {
 			return err
 		}
 		w.flush()

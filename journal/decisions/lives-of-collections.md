@@ -43,7 +43,7 @@ It follows from the members. But caches, watches and scans have only the key's s
 
 ## What the model leaves out
 
-- **A key that is made again all the time** would gain a life each time, until the next roll call. So a head with four lives keeps only the removals of further ones, and joins those into one. Over 600 rounds it grows by under 32 bytes after the first hundred. Another island that has added to such a life brings its own copy. Only a change of deadline that it had not seen is lost, and its member then lasts as its writer asked. The explorer found that (history 10129688), since absent islands alone can hold four lives. So a life whose deadline was changed is now folded only past sixteen. Never folding it would make a set that is timed and emptied 200 times a second fill its head. Expired lives cannot be folded, since any may be renewed. A head that is full of them, at some hundreds, refuses writes until they are dropped. A hash that 24 clients let expire each millisecond did not get there on three nodes.
+- **A key that is made again all the time** would gain a life each time, until the next roll call. So a head with four lives keeps only the removals of further ones, and joins those into one. Over 600 rounds it grows by under 32 bytes after the first hundred. Another island that has added to such a life brings its own copy. Only a change of deadline that it had not seen is lost, and its member then lasts as its writer asked. The explorer found that (history 10129688), since absent islands alone can hold four lives. So a life whose deadline was changed is now folded only past sixteen. Never folding it would make a set that is timed and emptied 200 times a second fill its head. [The removal now keeps its timers](../bugs/remade-collection-forgot-its-deadlines.md). Expired lives cannot be folded, since any may be renewed. A head that is full of them, at some hundreds, refuses writes until they are dropped. A hash that 24 clients let expire each millisecond did not get there on three nodes.
 - **An entry repeats its row's expired cells.** One request had 1 MiB for those, and the rest went to the history. It now [leaves their values out](../bugs/overwriting-expired-members-listed-them.md). Shelves had no such limit, but were a second copy with rules of their own.
 - **A cache can have shown rows that it cannot give to a host,** such as its app's stream entries. If their keepers are then out of reach, its `DEL` would spare them, and they would come back. So that `DEL` names the records that it has shown (`TestADelTakesTheMembersThatOnlyItsCacheHasShown`).
 - **A stream's chore writes rows.** A life therefore says which of its records have no app's cell. A `DEL` that has taken the others takes the chore's too.

@@ -13,7 +13,7 @@ import (
 //	word    = event, flags, the step's count; by the flags: its log, and deadline, setting, due
 //	tops    = top, its signer, pins, a bit for each type that has a top, any end of a stream, and those tops, each with a signer unless it is top
 //	life    = kind, flags, births, signer, records, latest, wrote; by the flags: timers, passed, pinned, notice, idle, adopts
-//	removal = kind, form, dot, signer, lives, held, lacked, under, again
+//	removal = kind, form, dot, signer, lives, held, lacked, under, again, any retimes
 //
 // Stamps and times are distances from the sibling's stamp. Roles and flags have room for packed members.
 
@@ -91,6 +91,9 @@ const (
 	lifeAdopts
 	lifeUnknown
 )
+
+// removalHasRetimes is a bit of a removal's form.
+const removalHasRetimes = 1 << 7
 
 // hasStreamEnd is above the bits of the types, with room for more of those.
 const hasStreamEnd = 1 << 6
@@ -304,14 +307,22 @@ func (c *headCoder) readLife(r *wire.Reader) (l headLife) {
 }
 
 func (c *headCoder) appendRemoval(b []byte, d *removal) []byte {
-	b = c.appendBy(c.appendAnyDot(append(b, byte(d.kind), byte(d.form)<<1|byte(flag(d.forSet, 1))), d.dot), d.by)
-	return wire.AppendInt(c.appendRank(c.appendRecords(c.appendRecords(c.appendRecords(b, d.lives), d.held), d.lacked), d.under), d.again)
+	b = append(b, byte(d.kind), byte(d.form)<<1|byte(flag(d.forSet, 1)|flag(len(d.retimes) > 0, removalHasRetimes)))
+	b = c.appendRecords(c.appendBy(c.appendAnyDot(b, d.dot), d.by), d.lives)
+	b = wire.AppendInt(c.appendRank(c.appendRecords(c.appendRecords(b, d.held), d.lacked), d.under), d.again)
+	if len(d.retimes) > 0 {
+		b = c.appendRetimes(b, d.retimes)
+	}
+	return b
 }
 
 func (c *headCoder) readRemoval(r *wire.Reader) removal {
 	kind, form := Type(r.Byte()), r.Byte()
-	d := removal{kind: kind, form: removalForm(form >> 1), forSet: form&1 != 0, dot: c.readAnyDot(r), by: c.readBy(r),
+	d := removal{kind: kind, form: removalForm(form &^ removalHasRetimes >> 1), forSet: form&1 != 0, dot: c.readAnyDot(r), by: c.readBy(r),
 		lives: c.readRecords(r), held: c.readRecords(r), lacked: c.readRecords(r), under: c.readRank(r), again: r.Int()}
+	if form&removalHasRetimes != 0 {
+		d.retimes = c.readRetimes(r)
+	}
 	if d.kind >= Types || d.form >= removalForms {
 		r.Fail()
 	}

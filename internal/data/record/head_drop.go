@@ -79,21 +79,17 @@ func (n *headWrite) drop(lives []Dropped) bool {
 	return len(gone) > 0
 }
 
-// keptLives is how many a head holds in full before it forgets any, and keptRetimed before it forgets one whose deadline has been changed.
-// Absent nodes hold only a few, so only a key that is made again many times a second has more.
-const keptLives, keptRetimed = 4, 16
+// keptLives is how many a head holds in full before it forgets any.
+const keptLives = 4
 
 // forget keeps the head of a key that is emptied or deleted all the time from growing until the next drop. It comes before a birth.
-// Any other island that has written the last life brings its own copy. So only the removal must stay, which stands for the token too, and this island's changes of deadline are lost.
+// Any other island that has written the last life brings its own copy. So only the removal must stay, which stands for the token too, and keeps the life's retimes.
 func (n *headWrite) forget() {
 	if len(n.lives) < keptLives {
 		return
 	}
 	l := n.lives[len(n.lives)-1]
 	birth := l.births[0]
-	if len(n.lives) < keptRetimed && slices.ContainsFunc(l.timers, func(t timer) bool { return t.changes > 0 }) {
-		return
-	}
 	if !l.noticed() || !l.runs() || len(l.births) > 1 || len(l.records) > 1 || len(l.adopts) > 0 {
 		return
 	}
@@ -102,6 +98,7 @@ func (n *headWrite) forget() {
 		return
 	}
 	n.lives, n.tokens = n.lives[:len(n.lives)-1], slices.DeleteFunc(n.tokens, l.has)
+	n.removals[i].retimes = n.removals[i].retimes.join(l.retimes())
 	if i > 0 && n.absorbs(&n.removals[i], &n.removals[i-1]) {
 		n.removals = slices.Delete(n.removals, i-1, i)
 	}
@@ -122,6 +119,6 @@ func (n *headWrite) absorbs(r, earlier *removal) bool {
 			return false
 		}
 	}
-	r.lives, r.under = lives, earlier.under
+	r.lives, r.under, r.retimes = lives, earlier.under, earlier.retimes.join(r.retimes)
 	return true
 }

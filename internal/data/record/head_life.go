@@ -44,6 +44,8 @@ type removal struct {
 	form   removalForm
 	forSet bool
 	again  int64 // the stamp of the last removal that has followed this one of a hash, or 0
+
+	retimes timers // of the lives that its head has forgotten
 }
 
 type removalForm uint8
@@ -188,11 +190,13 @@ func (f *facts) join(other *facts) {
 			continue
 		}
 		own := &f.removals[i]
-		if r.again = max(r.again, own.again); r.lives.Covers(own.lives) { // it has taken in earlier ones; see forget
+		r.again, r.retimes = max(r.again, own.again), r.retimes.join(own.retimes)
+		if r.lives.Covers(own.lives) { // it has taken in earlier ones; see forget
 			*own = r
 		}
-		own.again = r.again
+		own.again, own.retimes = r.again, r.retimes
 	}
+	f.recallRetimes()
 	slices.SortFunc(f.removals, func(a, b removal) int { return cmp.Or(cmp.Compare(a.by.stamp, b.by.stamp), CompareDots(a.dot, b.dot)) })
 }
 

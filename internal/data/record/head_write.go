@@ -302,8 +302,8 @@ func (h *Head) Removed(s State, op *Op, unheld frontier.Frontier, w Write) (next
 	n.removals, n.tokens = append(n.removals, r), slices.DeleteFunc(n.tokens, r.lives.Has)
 	n.event, n.replaces = WasDeleted, true
 	n.raise(n.w.rank(), op)
-	if s.Worn() { // it starts afresh
-		n.lives, n.removals, n.tokens, n.tops[TypeString] = nil, nil, nil, n.top
+	if s.Worn() && len(l.records) > manyLogs {
+		n.startAfresh(r)
 	} else if op.Deletes() && op.Floor != 0 { // it cannot name the record of an uncertain add
 		n.tops[TypeString] = n.tops[TypeString].max(rank{stamp: min(op.Floor, n.w.Stamp)})
 	}
@@ -311,6 +311,27 @@ func (h *Head) Removed(s State, op *Op, unheld frontier.Frontier, w Write) (next
 	all.Gone = func([]frontier.Dot, frontier.Dot) bool { return true } // like a string's DEL, it takes the strings that have ended
 	n.by(&all)
 	return n.state()
+}
+
+// manyLogs have written a life that fills its head by itself. Lives that fill one together give up its room when they are dropped.
+const manyLogs = 256
+
+// startAfresh beats all the cells so far, so that a removal need not list the records that it takes. Only the retimes stay.
+func (n *headWrite) startAfresh(r removal) {
+	kept := removal{dot: r.dot, by: r.by, kind: r.kind}
+	for i := range n.lives {
+		kept.retimes = kept.retimes.join(n.lives[i].retimes())
+	}
+	for i := range n.removals {
+		kept.retimes = kept.retimes.join(n.removals[i].retimes)
+	}
+	for _, t := range kept.retimes {
+		kept.lives = kept.lives.Add(only(t.birth))
+	}
+	n.lives, n.removals, n.tokens, n.tops[TypeString] = nil, nil, nil, n.top
+	if len(kept.retimes) > 0 {
+		n.removals = []removal{kept}
+	}
 }
 
 // removal takes all of a life but some records.
@@ -370,6 +391,9 @@ func (s State) Worn() bool {
 func (f *facts) timers() (all timers) {
 	for i := range f.lives {
 		all = append(all, f.lives[i].timers...)
+	}
+	for i := 0; i < len(f.removals) && len(f.pins) > 0; i++ {
+		all = append(all, f.removals[i].retimes...)
 	}
 	return all
 }

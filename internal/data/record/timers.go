@@ -139,18 +139,23 @@ const (
 	timerRunning
 )
 
+func (t *timer) form() uint64 {
+	switch t.deadline {
+	case replaced:
+		return timerReplaced
+	case forever:
+		return timerForever
+	}
+	return timerRunning
+}
+
 // appendTimers takes sorted births, which must have those of all the timers.
 func (c *Coder) appendTimers(b []byte, ts timers, births []frontier.Dot, stamp int64) []byte {
 	b = wire.AppendUint(b, uint64(len(ts)))
 	for _, t := range ts {
 		b = wire.AppendUint(wire.AppendUint(b, uint64(slices.Index(births, t.birth))), c.number(t.origin))
-		switch t.deadline {
-		case replaced:
-			b = wire.AppendUint(b, t.changes<<2)
-		case forever:
-			b = wire.AppendUint(b, t.changes<<2|timerForever)
-		default:
-			b = t.appendDeadline(wire.AppendUint(b, t.changes<<2|timerRunning), stamp)
+		if b = wire.AppendUint(b, t.changes<<2|t.form()); t.form() == timerRunning {
+			b = t.appendDeadline(b, stamp)
 		}
 		if t.isSigned() {
 			b = c.appendSigner(b, t.by, stamp)

@@ -2,9 +2,11 @@ package order
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -91,5 +93,108 @@ func TestAHeadThatIsFullOfExpiredLivesRefusesOnlyUntilTheyAreDropped(t *testing.
 	s.tidyAll(&record.Holders{Here: s.held})
 	if s.onRow(record.TypeHash, record.Set, "a"); s.veto != record.Applied || len(contents(t, s.store)) != 1 {
 		t.Errorf("the veto is %v", s.veto)
+	}
+}
+
+// No life is dropped here either. The other site adds to one whose deadline the busy site then changes.
+func TestAKeyThatIsAlwaysMadeAgainForgetsNoChangeOfDeadline(t *testing.T) {
+	expire := func(at int64) record.Op {
+		return record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.At, Delta: at}
+	}
+	del := record.Op{Kind: record.Del, Key: mergedKey}
+	for _, c := range []struct {
+		seen, unseen record.Op
+		deadline     int64
+	}{
+		{expire(2e6), record.Op{Kind: record.Expire, Key: mergedKey}, 0},
+		{expire(2e6), expire(3e6), 3e6},
+		{record.Op{Kind: record.Read, Key: mergedKey}, expire(1e6), 1e6},
+	} {
+		for _, byDel := range []bool{false, true} {
+			for _, rounds := range []int{2, 20, 300} {
+				now := int64(1000)
+				busy, other := newSite(1, &now), newSite(2, &now)
+				for n := range 2 * rounds {
+					if busy.onRow(record.TypeSortedSet, record.Set, "a"); n == rounds {
+						busy.do(c.seen)
+						other.merge(busy)
+						other.onRow(record.TypeSortedSet, record.Set, "b")
+						busy.do(c.unseen)
+					} else {
+						busy.do(expire(now + 5e6))
+					}
+					if byDel {
+						busy.do(del)
+					} else {
+						busy.onRow(record.TypeSortedSet, record.Del, "a")
+					}
+				}
+				size := busy.store.State(mergedKey).Size()
+				other.merge(busy)
+				busy.merge(other)
+				for _, s := range []*site{busy, other} {
+					s.do(record.Op{Kind: record.End, Key: mergedKey})
+					if got, deadline := fmt.Sprint(contents(t, s.store)), s.store.State(mergedKey).Deadline(); got != "map[b:1]" || deadline != c.deadline {
+						t.Errorf("after %d rounds, by DEL %v, it has %s until %d, not %d", rounds, byDel, got, deadline, c.deadline)
+					}
+				}
+				if size > 600+16*rounds {
+					t.Errorf("after %d rounds its head has %d bytes", 2*rounds, size)
+				}
+			}
+		}
+	}
+}
+
+// Expired lives fill the head, and the other site has one from before those.
+func TestADelOfAFullHeadForgetsNoChangeOfDeadline(t *testing.T) {
+	now := int64(1000)
+	busy, other := newSite(1, &now), newSite(2, &now)
+	busy.onRow(record.TypeSortedSet, record.Set, "a")
+	busy.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1e7})
+	other.merge(busy)
+	busy.do(record.Op{Kind: record.Expire, Key: mergedKey})
+	busy.do(record.Op{Kind: record.Del, Key: mergedKey})
+	for n := 0; !busy.store.State(mergedKey).Worn(); n++ {
+		now += 10
+		end, open := record.Op{Kind: record.End, Key: mergedKey}, record.OpenOp(record.TypeSortedSet, mergedKey, 1)
+		add := record.Op{Key: record.AppendRowKey(nil, record.TypeSortedSet, mergedKey, strconv.Itoa(n)), Value: []byte("1")}
+		busy.do(end, open, add, record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 5})
+	}
+	if _, exists := busy.store.State(mergedKey).Value(nil); !exists {
+		t.Fatal("the last add was refused")
+	}
+	busy.do(record.Op{Kind: record.Del, Key: mergedKey})
+	other.onRow(record.TypeSortedSet, record.Set, "b")
+	busy.merge(other)
+	busy.do(record.Op{Kind: record.End, Key: mergedKey})
+	if got, deadline := fmt.Sprint(contents(t, busy.store)), busy.store.State(mergedKey).Deadline(); got != "map[b:1]" || deadline != 0 {
+		t.Errorf("it has %s until %d", got, deadline)
+	}
+}
+
+// Thousands of logs have written one life, which so fills the head by itself.
+func TestADelThatStartsAHeadAfreshForgetsNoChangeOfDeadline(t *testing.T) {
+	now := int64(1000)
+	busy, other := newSite(1, &now), newSite(2, &now)
+	busy.onRow(record.TypeSortedSet, record.Set, "a")
+	busy.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.At, Delta: 1e7})
+	other.merge(busy)
+	busy.do(record.Op{Kind: record.Expire, Key: mergedKey})
+	for origin := frontier.Origin(3); !busy.store.State(mergedKey).Worn(); origin++ {
+		next := newSite(origin, &now)
+		next.store, next.held = busy.store, busy.held
+		busy = next
+		busy.onRow(record.TypeSortedSet, record.Set, "a")
+	}
+	busy.do(record.Op{Kind: record.Del, Key: mergedKey})
+	if busy.store.State(mergedKey).Worn() {
+		t.Error("the head is still full")
+	}
+	other.onRow(record.TypeSortedSet, record.Set, "b")
+	busy.merge(other)
+	busy.do(record.Op{Kind: record.End, Key: mergedKey})
+	if got, deadline := fmt.Sprint(contents(t, busy.store)), busy.store.State(mergedKey).Deadline(); got != "map[b:1]" || deadline != 0 {
+		t.Errorf("it has %s until %d", got, deadline)
 	}
 }

@@ -139,7 +139,11 @@ func (l *loop) pass(stepped func(now time.Duration)) (more bool, _ error) {
 	if l.pacer.NotePass(now, took); l.node.Store() != nil {
 		l.idle.step(now, took, &l.pacer)
 	}
-	resting := l.rest.Step(now, taken+len(events), l.node.Store() != nil) > 0
+	arrivals, awaited := l.node.Beat(now, taken)
+	if l.node.Store() != nil && drivesApps { // a keeper's reads are not among the events
+		arrivals += l.apps.TakeTurns()
+	}
+	resting := l.rest.Step(now, arrivals+len(events), awaited) > 0
 	return true, l.planRest(now, next, resting, drivesApps)
 }
 

@@ -170,7 +170,8 @@ func (l *loop) pass() {
 	if joined := l.read(); joined > 0 && m.Node.Status().Host == m.ID {
 		l.add(Order, joined)
 	}
-	l.resting = l.rester.Step(now, packets+len(events), m.Node.Store() != nil) > 0
+	arrivals, awaited := m.Node.Beat(now, packets)
+	l.resting = l.rester.Step(now, arrivals+len(events), awaited) > 0
 	l.due = l.rester.Until(now, now+wait)
 	l.next = w.now + time.Duration(float64(l.due-now)/(1+m.drift)) + timerSlack
 	l.rung = l.rung || l.due <= now || len(l.socket) > 0 || rested != l.rester.Resting()

@@ -33,6 +33,7 @@ type Poller struct {
 	reclaim  *time.Timer            // takes the job from a loop that is stuck
 	renewAt  time.Duration          // the borrower's
 	polledAt atomic.Int64           // a time before its last poll
+	turns    int                    // the borrower's; see TakeTurns
 	queued   atomic.Bool            // due may have entries
 	logging  atomic.Int32           // connections that wait for the log of increments
 	closed   atomic.Bool
@@ -121,6 +122,7 @@ func (p *Poller) Finish() (more bool) {
 	for turns := 1; p.queued.Load(); turns++ {
 		if s, _ := p.take(); s != nil {
 			s.resume(true)
+			p.turns++
 		}
 		if turns == turnsPerLook { // most rounds are shorter, and need no clock
 			began = time.Now()
@@ -129,6 +131,12 @@ func (p *Poller) Finish() (more bool) {
 		}
 	}
 	return false
+}
+
+// TakeTurns counts the turns that the borrower has given since its last call.
+func (p *Poller) TakeTurns() (turns int) {
+	turns, p.turns = p.turns, 0
+	return turns
 }
 
 // spread lets readers run side by side. Writers would only wait for each other; see place.

@@ -25,6 +25,7 @@ const maxQueuedBytes = 8 << 20
 // Links is the part of the transport that the feed uses.
 type Links interface {
 	Send(peer string, class link.Class, msg []byte)
+	SendInTrain(peer string, msg []byte)
 	Queued(peer string, class link.Class) int
 	Discard(peer string, class link.Class, unwanted func(msg []byte) bool)
 	SetPaused(peer string, paused bool)
@@ -64,6 +65,8 @@ type Feed struct {
 	recent recent
 	saving float64 // see Saving
 
+	waysBack map[uint64]wayBack // by ticket
+
 	reach reach
 	pause pause // as asked of the parent
 
@@ -96,11 +99,12 @@ type edge struct {
 	rate     uint64            // its Rate
 
 	toldNarrowAt time.Duration // see tellNarrow
+	hurryUntil   time.Duration // see Hurry
 }
 
 // New returns a Feed with no neighbours.
 func New(cfg Config) *Feed {
-	return &Feed{Config: cfg, recent: recent{answers: map[uint64]*answers{}}}
+	return &Feed{Config: cfg, recent: recent{answers: map[uint64]*answers{}}, waysBack: map[uint64]wayBack{}}
 }
 
 func (f *Feed) edge(peer string) *edge {
@@ -305,7 +309,7 @@ func (f *Feed) spread(now time.Duration, b record.Batch, msg []byte) {
 			if msg == nil {
 				msg = pack(b.Data)
 			}
-			f.Links.Send(e.peer, link.Feed, msg)
+			f.sendLive(now, e, b, msg)
 		case f.Links.Queued(e.peer, link.Backlog) < resendBytes:
 			f.Links.Send(e.peer, link.Backlog, msg)
 			e.sentLate = e.sentLate.Add(span)

@@ -35,6 +35,7 @@ type node struct {
 	starved    bool // that is no fault of theirs
 	linkPaused bool
 	queue      []message
+	inTrains   int
 	sent       map[byte]int      // bytes, by kind
 	owed       frontier.Frontier // by its reads
 	foreign    frontier.Frontier
@@ -78,6 +79,11 @@ func (w *tree) Run(_ replica.Lane, job func(), done func(time.Duration)) {
 func (n *node) Send(peer string, class link.Class, msg []byte) {
 	n.queue = append(n.queue, message{peer, class, msg})
 	n.sent[msg[0]] += len(msg)
+}
+
+func (n *node) SendInTrain(peer string, msg []byte) {
+	n.Send(peer, link.Feed, msg)
+	n.inTrains++
 }
 
 func (n *node) Queued(peer string, class link.Class) (size int) {

@@ -41,6 +41,7 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 	f.changed, f.checkAt = false, now+checkEvery
 	f.recent.expire(now)
 	f.clearFormer(now)
+	f.forgetWaysBack(now)
 	// Not all that is accepted: a host's batch is no one else's until its sync ends.
 	offers := f.Replica.Held().Union(f.recent.covers).Union(incoming)
 	expected := f.Replica.Accepted()

@@ -24,7 +24,7 @@ func (e *Endpoint) Progress(now time.Duration, peer string, class Class) Progres
 	s := &l.out[class]
 	p := Progress{Sent: s.sent, Acked: s.floor, Unsent: s.unsent(), OnPath: l.control.last.queue}
 	if i := sort.Search(s.messages.len(), func(i int) bool { return s.messages.at(i).end() > s.sent }); i < s.messages.len() {
-		p.Waited = now - s.messages.at(i).at
+		p.Waited = max(now-s.messages.at(i).at, 0)
 	}
 	return p
 }

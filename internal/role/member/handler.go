@@ -112,6 +112,7 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	}
 	switch kind {
 	case wire.KindUp:
+		n.noteWaiter(now, peer, msg)
 		return n.forwardUp(now, msg)
 	case wire.KindDown:
 		if peer != n.route.parent {

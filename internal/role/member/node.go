@@ -168,6 +168,7 @@ type Node struct {
 	lenders     lenders
 	fallbacks   fallbacks
 	offsite     offsite
+	siteKeeper  hotKeeper
 	timekeeping
 
 	// For other goroutines.

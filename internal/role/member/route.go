@@ -96,6 +96,17 @@ func (n *Node) sendUp(now time.Duration, msg []byte) {
 	}
 }
 
+// noteWaiter tells the feed which batches must go at once to the neighbour that has sent a KindUp message.
+func (n *Node) noteWaiter(now time.Duration, peer string, msg []byte) {
+	switch {
+	case len(msg) < 3:
+	case msg[2] == wire.KindRequests:
+		n.feed.Requested(now, peer, order.SendingOf(msg[3:]).Keeper)
+	case msg[2] == wire.KindOffsite:
+		n.feed.Hurry(now, peer)
+	}
+}
+
 // forwardUp takes a whole KindUp message: kind, hops left, then the inner message.
 func (n *Node) forwardUp(now time.Duration, msg []byte) error {
 	if len(msg) < 3 {

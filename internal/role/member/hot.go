@@ -1,0 +1,58 @@
+package member
+
+import (
+	"time"
+
+	"atoll/internal/mesh/view"
+	"atoll/internal/role/cache"
+)
+
+// Each site has one hot keeper, which its caches use. Its other keepers are spares, unless they have a duty. Only their own apps
+// wait for those, so they may take their time over the feed and over a merge. See journal/decisions/trains.md.
+
+// askedLately is how long a keeper counts as serving other nodes after the last of their commands.
+const askedLately = time.Second
+
+// A hotKeeper is the choice that a cache of the site would make in one view.
+type hotKeeper struct {
+	view    *view.View
+	standby string
+	keeper  *view.Advert // nil if the site has none
+}
+
+// hotKeeper may be this node.
+func (n *Node) hotKeeper() *view.Advert {
+	h := &n.siteKeeper
+	if standby := n.elector.Following().Standby; h.view != n.view || h.standby != standby {
+		mates := []string{n.cfg.ID}
+		for _, m := range n.view.Whole {
+			if m.Site == n.cfg.Site && m.ID != n.cfg.ID {
+				mates = append(mates, m.ID)
+			}
+		}
+		h.view, h.standby = n.view, standby
+		h.keeper = cache.ChooseKeeper(n.view, mates, n.elector.Elected(), standby, "", nil)
+	}
+	return h.keeper
+}
+
+// hot reports whether other nodes depend on this node's copy, or would if they had commands.
+func (n *Node) hot(now time.Duration) bool {
+	keeper := n.hotKeeper()
+	return n.hasDuty() || now-n.askedAt < askedLately || keeper != nil && keeper.ID == n.cfg.ID
+}
+
+// trainPackets of the feed are as one event to a spare, since it gains nothing by taking them one by one.
+const trainPackets = 16
+
+// Beat gives the loop what it needs to choose its beat: the events that a pass's packets amount to,
+// and whether other nodes wait for this keeper's passes. Only the loop may call it.
+func (n *Node) Beat(now time.Duration, packets int) (events int, awaited bool) {
+	switch {
+	case n.Store() == nil:
+		return packets, false
+	case n.duty != nil || now-n.askedAt < askedLately || n.offsite.outpost || n.feed.HasChildren():
+		return packets, true
+	}
+	return (packets + trainPackets - 1) / trainPackets, false
+}

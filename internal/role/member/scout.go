@@ -26,7 +26,7 @@ func (n *Node) stepScout(now time.Duration) {
 	switch {
 	case n.feed.OutOfReach(): // until then, its site's commands cross a full link
 		n.replica.JoinBy(wanted, now)
-	case hosting, now-n.askedAt < time.Second:
+	case n.hot(now):
 		n.replica.JoinBy(wanted, n.barrier.ExcusedUntil(wanted)-servingAhead)
 	default:
 		n.replica.JoinBy(wanted, n.barrier.ExcusedUntil(wanted)-spareAhead)

@@ -4,7 +4,6 @@ package frontier
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"atoll/internal/data/wire"
 )
@@ -86,12 +85,14 @@ func (f Frontier) HasRange(r Range) bool {
 	if r.Len() == 0 {
 		return true
 	}
-	i, _ := slices.BinarySearchFunc(f, r, func(held, r Range) int {
-		if held.before(r) {
-			return -1
+	i := 0
+	for end := len(f); i < end; { // slices.BinarySearchFunc takes three times as long, and every write comes here
+		if middle := (i + end) / 2; f[middle].before(r) {
+			i = middle + 1
+		} else {
+			end = middle
 		}
-		return 1
-	})
+	}
 	return i < len(f) && f[i].Origin == r.Origin && f[i].First <= r.First && r.Last <= f[i].Last
 }
 
@@ -112,7 +113,12 @@ func (f Frontier) Covers(g Frontier) bool {
 }
 
 // Add is f with r.
-func (f Frontier) Add(r Range) Frontier { return f.Union(Of(r)) }
+func (f Frontier) Add(r Range) Frontier {
+	if f.HasRange(r) {
+		return f
+	}
+	return f.Union(Frontier{r})
+}
 
 // Union is all that f or g holds.
 func (f Frontier) Union(g Frontier) Frontier {

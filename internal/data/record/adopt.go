@@ -117,7 +117,7 @@ func parseWide(text []byte) (wide, bool) {
 // dismissed or is the key's value. Stamps play no part: the backup may be from another clock.
 func (s State) Adopt(op Op, archived []Sibling, w Write) (next State, hidden []Sibling, r Result) {
 	if next = s; s.IsZero() {
-		next = State{context: []frontier.Dot{w.Dot}}
+		next = stateOf([]frontier.Dot{w.Dot}, nil)
 	}
 	if loser, ok := op.loser(w.Dot); ok {
 		loser = loser.losing(w.rank(), adopted)

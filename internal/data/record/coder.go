@@ -36,6 +36,7 @@ type Coder struct {
 	hidden   bool         // what is being read may be a note
 	lastDot  *originGuess // in Columns
 	dots     []frontier.Dot
+	contexts [][]frontier.Dot
 	siblings []Sibling
 	tallies  []tally
 	lives    []life
@@ -53,7 +54,7 @@ const (
 // Recycle lets c reuse the memory of all that it has read, which becomes invalid.
 func (c *Coder) Recycle() {
 	c.dots, c.siblings, c.tallies, c.ties = c.dots[:0], c.siblings[:0], c.tallies[:0], c.ties[:0]
-	c.lives, c.timers = c.lives[:0], c.timers[:0]
+	c.contexts, c.lives, c.timers = c.contexts[:0], c.lives[:0], c.timers[:0]
 }
 
 // A room is memory for a usual state, so that making one takes one allocation.
@@ -66,14 +67,21 @@ type room struct {
 // A setRoom is enough unless the state is a counter.
 type setRoom struct {
 	dots     [3]frontier.Dot
+	context  [1][]frontier.Dot
 	siblings [1]Sibling
+}
+
+// state keeps its context in r.
+func (r *setRoom) state(context []frontier.Dot, siblings []Sibling) State {
+	r.context[0] = context
+	return State{&r.context[0], siblings}
 }
 
 // Reserve gives c new memory, enough for a usual state. What it has read stays valid.
 func (c *Coder) Reserve() {
 	r := new(room)
 	c.dots, c.siblings, c.tallies, c.ties = r.dots[:0], r.siblings[:0], r.tallies[:0], r.ties[:0]
-	c.lives, c.timers = nil, nil
+	c.contexts, c.lives, c.timers = r.context[:0], nil, nil
 }
 
 var appenders = sync.Pool{New: func() any { return new(Coder) }}
@@ -102,7 +110,7 @@ func ReadState(r *wire.Reader) State {
 // left counts the siblings that are not their log's last write of the key.
 func (s State) left() (n int) {
 	for i := range s.siblings {
-		if !slices.Contains(s.context, s.siblings[i].Dot) {
+		if !slices.Contains(s.context(), s.siblings[i].Dot) {
 			n++
 		}
 	}
@@ -111,7 +119,7 @@ func (s State) left() (n int) {
 
 // AppendState appends s.
 func (c *Coder) AppendState(b []byte, s State) []byte {
-	count, masked := uint64(len(s.context)+s.left()), s.needsMasks()
+	count, masked := uint64(len(s.context())+s.left()), s.needsMasks()
 	if masked {
 		count += withMasks
 	}
@@ -123,7 +131,7 @@ func (c *Coder) AppendState(b []byte, s State) []byte {
 	}
 	b = wire.AppendUint(b, count)
 	live := s.siblings
-	for _, d := range s.context {
+	for _, d := range s.context() {
 		replaced := true
 		for ; len(live) > 0 && live[0].Dot.Origin == d.Origin; live = live[1:] {
 			if b, replaced = c.appendSibling(b, &live[0]), live[0].Dot != d; masked {
@@ -172,7 +180,13 @@ func (c *Coder) ReadState(r *wire.Reader) State {
 	if r.Err() != nil || len(c.dots) == firstDot {
 		return State{}
 	}
-	return State{c.dots[firstDot:], c.siblings[firstSibling:]}
+	return c.stateSince(firstDot, firstSibling)
+}
+
+// stateSince is made of the dots and siblings that were read last.
+func (c *Coder) stateSince(firstDot, firstSibling int) State {
+	c.contexts = append(c.contexts, c.dots[firstDot:])
+	return State{&c.contexts[len(c.contexts)-1], c.siblings[firstSibling:]}
 }
 
 // AppendSibling appends an entry of a history. Only one with a loss can have optional parts.

@@ -25,8 +25,8 @@ func (d Digest) withDot(dot frontier.Dot) Digest { return d.With(uint64(dot.Orig
 
 // WithState is d followed by all of s.
 func (d Digest) WithState(s State) Digest {
-	d = d.With(uint64(len(s.context)))
-	for _, dot := range s.context {
+	d = d.With(uint64(len(s.context())))
+	for _, dot := range s.context() {
 		d = d.With(uint64(dot.Origin)).With(dot.Seq)
 	}
 	return d.WithSiblings(s)

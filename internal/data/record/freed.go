@@ -182,12 +182,12 @@ func (f *Floor) KeepHead(s State, dot frontier.Dot) (next State, ok bool) {
 func (f *Floor) Replaces(s State) bool { return !s.Written() && f.Lag == 0 && f.holdsPast(s) }
 
 func (f *Floor) holdsPast(s State) bool {
-	return !f.Late.liftsAbove(s, f.FreesBefore()) && !slices.ContainsFunc(s.context, func(d frontier.Dot) bool { return !f.Records.HasRange(upTo(d)) })
+	return !f.Late.liftsAbove(s, f.FreesBefore()) && !slices.ContainsFunc(s.context(), func(d frontier.Dot) bool { return !f.Records.HasRange(upTo(d)) })
 }
 
 // Freed is what the record at dot makes of a marker. It shares no memory with s.
 func (s State) Freed(dot frontier.Dot) State {
-	return State{context: mergeContexts(nil, s.context, []frontier.Dot{dot})}
+	return stateOf(mergeContexts(nil, s.context(), []frontier.Dot{dot}), nil)
 }
 
 // Above is s as it must be joined to held, which is the key's state at a holder of the floor.
@@ -197,10 +197,10 @@ func (f *Floor) Above(s, held State) State {
 		return s
 	}
 	gone := func(d frontier.Dot) bool { return !held.hasSeen(d) && f.Records.Has(d) }
-	if !slices.ContainsFunc(s.context, gone) && !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return gone(a.Dot) }) {
+	if !slices.ContainsFunc(s.context(), gone) && !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return gone(a.Dot) }) {
 		return s
 	}
-	return State{slices.DeleteFunc(slices.Clone(s.context), func(d frontier.Dot) bool { return gone(d) && f.Records.HasRange(upTo(d)) }), s.WithoutSiblings(gone).siblings}
+	return stateOf(slices.DeleteFunc(slices.Clone(s.context()), func(d frontier.Dot) bool { return gone(d) && f.Records.HasRange(upTo(d)) }), s.WithoutSiblings(gone).siblings)
 }
 
 // WithoutSiblings is s once some of its writes have been replaced.

@@ -102,10 +102,12 @@ func (s State) Head() Head {
 // settle works out all that follows from the facts.
 func (h *Head) settle() {
 	h.Type, h.Exists, h.Live = TypeString, false, nil
-	h.pinned = slices.ContainsFunc(h.lives, func(l headLife) bool { return l.pinned != 0 })
-	for t := TypeHash; t < Types; t++ {
-		if h.topOf(t).compare(h.rivalTop(t)) > 0 {
-			h.Type = t
+	h.pinned = anyOf(h.lives, func(l *headLife) bool { return l.pinned != 0 })
+	for t, top := TypeHash, h.topOf(TypeString); t < Types; t++ {
+		if own := h.topOf(t); top.below(own) {
+			h.Type, top = t, own
+		} else if own == top { // neither is above the other
+			h.Type = TypeString
 		}
 	}
 	for i := range h.lives {
@@ -142,8 +144,15 @@ func (h *Head) lastTombs() (records frontier.Frontier) {
 
 // topOf is the highest rank of a type's cells, against other collections.
 func (h *Head) topOf(t Type) rank {
+	if h.pinned {
+		return h.pinnedTopOf(t)
+	}
+	return h.tops[t]
+}
+
+func (h *Head) pinnedTopOf(t Type) rank {
 	top := h.tops[t]
-	for i := 0; h.pinned && i < len(h.lives); i++ {
+	for i := range h.lives {
 		if l := &h.lives[i]; l.kind == t && l.pinned != 0 {
 			top = top.max(h.pinnedRank(t, l.latest, l.pinned))
 		}
@@ -171,7 +180,7 @@ func (f *facts) raiseType(t Type, to rank, by signer) {
 // rivalTop is the rank that a cell of a type must be above.
 func (h *Head) rivalTop(t Type) (top rank) {
 	for other := range Types {
-		if other != t {
+		if other != t && (h.pinned || h.tops[other] != rank{}) {
 			top = top.max(h.topOf(other))
 		}
 	}

@@ -126,7 +126,7 @@ func (c *Coder) readOldSiblings(r *wire.Reader, n uint64, inRow bool) State {
 	if r.Err() != nil || len(c.dots) == firstDot {
 		return State{}
 	}
-	return State{c.dots[firstDot:], c.siblings[firstSibling:]}
+	return c.stateSince(firstDot, firstSibling)
 }
 
 // ReadOldHistory is ReadSiblings for a disk format before 8.

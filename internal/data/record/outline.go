@@ -40,7 +40,7 @@ func (s *Sibling) Base() frontier.Dot { return s.base.dot }
 
 // Size is about what s takes in a message.
 func (s State) Size() int {
-	size := 16 * len(s.context)
+	size := 16 * len(s.context())
 	for i := range s.siblings {
 		size += 48 + s.siblings[i].Size()
 	}

@@ -39,7 +39,7 @@ func (a Sibling) AsItCame() State {
 		return State{}
 	}
 	a.loss = loss{}
-	return State{[]frontier.Dot{a.Dot}, []Sibling{a}}
+	return stateOf([]frontier.Dot{a.Dot}, []Sibling{a})
 }
 
 func (a *Sibling) lostToFreed() bool {
@@ -55,7 +55,7 @@ func (s State) Unseen(writes []Sibling) State {
 		return slices.ContainsFunc(writes, func(a Sibling) bool { return a.Dot.Origin == d.Origin })
 	}
 	s = s.WithoutSiblings(inTheirLogs)
-	s.context = slices.DeleteFunc(slices.Clone(s.context), inTheirLogs)
+	s.dots = new(slices.DeleteFunc(slices.Clone(s.context()), inTheirLogs))
 	return s
 }
 
@@ -82,7 +82,7 @@ func (s State) Rescue(loser Sibling, dot frontier.Dot) (next State, hidden []Sib
 	case len(hidden) == 1:
 		next = State{}
 	case !slices.ContainsFunc(next.siblings, func(a Sibling) bool { return a.Dot.Origin == dot.Origin }):
-		next.context = next.Freed(dot).context // so that parcels carry it
+		next.dots = next.Freed(dot).dots // so that parcels carry it
 	}
 	return next.Clone(), slices.CompactFunc(hidden, func(a, b Sibling) bool { return a.Is(b) })
 }

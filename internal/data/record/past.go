@@ -7,10 +7,10 @@ import (
 )
 
 // Past is the records that can add nothing to s, since a write has seen all that came before it in its log.
-func (s State) Past() frontier.Frontier { return PastOf(s.context) }
+func (s State) Past() frontier.Frontier { return PastOf(s.context()) }
 
 // AppendContext appends each log's last write of the key.
-func (s State) AppendContext(dots []frontier.Dot) []frontier.Dot { return append(dots, s.context...) }
+func (s State) AppendContext(dots []frontier.Dot) []frontier.Dot { return append(dots, s.context()...) }
 
 // PastOf is Past for such a context.
 func PastOf(context []frontier.Dot) (past frontier.Frontier) {
@@ -31,7 +31,7 @@ func (s State) Basis() (basis frontier.Frontier) {
 		if sibling.life.isMarked() {
 			basis = basis.Add(upTo(sibling.life.end.notice))
 		}
-		for _, d := range s.context {
+		for _, d := range s.context() {
 			for _, t := range sibling.tallies {
 				if t.origin == d.Origin {
 					basis = basis.Add(upTo(d))

@@ -23,7 +23,7 @@ const (
 )
 
 func (c *Coder) isPlain(s State) bool {
-	if len(s.context) != 1 || len(s.siblings) != 1 || s.siblings[0].Dot != s.context[0] {
+	if len(s.context()) != 1 || len(s.siblings) != 1 || s.siblings[0].Dot != s.context()[0] {
 		return false
 	}
 	one := &s.siblings[0]
@@ -68,5 +68,5 @@ func (c *Coder) readPlain(r *wire.Reader, source uint64, oldFormat bool) State {
 	} else if source&plainAuthor != 0 {
 		s.base.author = readAuthor(r)
 	}
-	return State{c.dots[len(c.dots)-1:], c.siblings[len(c.siblings)-1:]}
+	return c.stateSince(len(c.dots)-1, len(c.siblings)-1)
 }

@@ -1,8 +1,6 @@
 package record
 
 import (
-	"cmp"
-
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 )
@@ -14,11 +12,21 @@ type rank struct {
 }
 
 func (a rank) compare(b rank) int {
-	return cmp.Or(cmp.Compare(a.stamp, b.stamp), CompareDots(a.dot, b.dot))
+	switch {
+	case a.below(b):
+		return -1
+	case a == b:
+		return 0
+	}
+	return 1
+}
+
+func (a rank) below(b rank) bool {
+	return a.stamp < b.stamp || a.stamp == b.stamp && (a.dot.Origin < b.dot.Origin || a.dot.Origin == b.dot.Origin && a.dot.Seq < b.dot.Seq)
 }
 
 func (a rank) max(b rank) rank {
-	if a.compare(b) < 0 {
+	if a.below(b) {
 		return b
 	}
 	return a
@@ -26,7 +34,13 @@ func (a rank) max(b rank) rank {
 
 // CompareDots orders dots by origin, then by sequence number.
 func CompareDots(a, b frontier.Dot) int {
-	return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Seq, b.Seq))
+	switch {
+	case a.Origin < b.Origin, a.Origin == b.Origin && a.Seq < b.Seq:
+		return -1
+	case a == b:
+		return 0
+	}
+	return 1
 }
 
 func (w Write) rank() rank { return rank{w.Stamp, w.Dot} }

@@ -37,7 +37,7 @@ func (h *Head) LifeOfField(t Type, row State) frontier.Dot {
 }
 
 // WrittenAt reports whether the record at dot has made s.
-func (s State) WrittenAt(dot frontier.Dot) bool { return slices.Contains(s.context, dot) }
+func (s State) WrittenAt(dot frontier.Dot) bool { return slices.Contains(s.context(), dot) }
 
 // Rejoined is what the record at dot makes of a whole row, if its op has made next of the Shown part. open is the edit's Open.
 // The row may be zero unless h Hides some of it, or it HasTomb and the op counts. The result shares no memory with that.
@@ -55,7 +55,7 @@ func (h *Head) Rejoined(row, next State, e *Edit, open *Op, dot frontier.Dot) (_
 	kept, hidden := h.tidied(e.Type, row, Write{Dot: e.Follows, Stamp: next.Stamp()})
 	kept = slices.DeleteFunc(kept, func(a Sibling) bool { return h.fateOf(&a) == rival && (a.exists() || !countsOn.standsFor(&a.base)) })
 	if len(hidden) > 0 { // what the row still lists would be archived again by each write
-		listed := among(h.Lost(e.Type, State{row.context, kept}))
+		listed := among(h.Lost(e.Type, State{row.dots, kept}))
 		hidden = slices.DeleteFunc(hidden, func(a Sibling) bool { return listed(a.Dot) })
 	}
 	if len(kept) == 0 && next.Written() {

@@ -62,7 +62,10 @@ func (a *base) rank() rank { return rank{a.stamp, a.dot} }
 
 // compare is the merge rule: the greater base wins.
 func (a *base) compare(b *base) int {
-	return cmp.Or(a.rank().compare(b.rank()), cmp.Compare(a.branch, b.branch))
+	if a.rank() != b.rank() {
+		return a.rank().compare(b.rank())
+	}
+	return cmp.Compare(a.branch, b.branch)
 }
 
 // bare is a without its value.
@@ -94,9 +97,14 @@ func (s *Sibling) signer() signer { return signer{s.Stamp, s.Writer, s.base.auth
 
 // Clone is a copy of s that shares no memory with it.
 func (s Sibling) Clone() Sibling {
+	s.detach()
+	return s
+}
+
+// detach gives s its own copy of all that it points to.
+func (s *Sibling) detach() {
 	s.base.value, s.tallies, s.ties = bytes.Clone(s.base.value), slices.Clone(s.tallies), slices.Clone(s.ties)
 	s.life, s.shares = s.life.clone(), slices.Clone(s.shares)
-	return s
 }
 
 // String gives all of s, for a test's or a simulator's report.

@@ -19,16 +19,28 @@ import (
 
 // A State is all that is known of one key. It is never changed in place.
 // The zero State is a key that was never written.
+//
+// It must stay within four words. Go keeps no larger value in registers, and each call then stalls on a copy.
 type State struct {
-	context  []frontier.Dot // sorted by origin, one for each
-	siblings []Sibling      // sorted by dot; the context has seen each
+	dots     *[]frontier.Dot // see context
+	siblings []Sibling       // sorted by dot; the context has seen each
+}
+
+func stateOf(context []frontier.Dot, siblings []Sibling) State { return State{&context, siblings} }
+
+// context is sorted by origin, and has one dot for each.
+func (s State) context() []frontier.Dot {
+	if s.dots == nil {
+		return nil
+	}
+	return *s.dots
 }
 
 // IsZero reports whether the key was never written.
-func (s State) IsZero() bool { return len(s.context) == 0 }
+func (s State) IsZero() bool { return len(s.context()) == 0 }
 
 // String is as for a Sibling.
-func (s State) String() string { return fmt.Sprint(s.context, s.siblings) }
+func (s State) String() string { return fmt.Sprint(s.context(), s.siblings) }
 
 // Clone is a copy of s that shares no memory with it.
 func (s State) Clone() State {
@@ -36,17 +48,22 @@ func (s State) Clone() State {
 		return State{}
 	}
 	in := new(setRoom)
-	clone := State{append(in.dots[:0], s.context...), in.siblings[:0]}
-	for _, sibling := range s.siblings {
-		clone.siblings = append(clone.siblings, sibling.Clone())
+	return in.state(append(in.dots[:0], s.context()...), in.copyOf(s.siblings))
+}
+
+// copyOf shares no memory with siblings.
+func (r *setRoom) copyOf(siblings []Sibling) []Sibling {
+	siblings = append(r.siblings[:0], siblings...)
+	for i := range siblings {
+		siblings[i].detach()
 	}
-	return clone
+	return siblings
 }
 
 // Within reports whether f holds every write that s has seen. A node that holds
 // f then has nothing to learn from s.
 func (s State) Within(f frontier.Frontier) bool {
-	for _, d := range s.context {
+	for _, d := range s.context() {
 		if !f.Has(d) {
 			return false
 		}
@@ -60,8 +77,12 @@ func (s State) Within(f frontier.Frontier) bool {
 }
 
 func (s State) hasSeen(d frontier.Dot) bool {
-	i, _ := slices.BinarySearchFunc(s.context, d, CompareDots)
-	return i < len(s.context) && s.context[i].Origin == d.Origin
+	for _, last := range s.context() {
+		if last.Origin >= d.Origin {
+			return last.Origin == d.Origin && last.Seq >= d.Seq
+		}
+	}
+	return false
 }
 
 // HasSibling reports whether s has the write d, and no write that replaces it.
@@ -78,8 +99,8 @@ func (s State) hasReplaced(d frontier.Dot) bool { return s.hasSeen(d) && !s.HasS
 
 // Covers reports whether joining t to s would leave s as it is.
 func (s State) Covers(t State) bool {
-	mine := s.context
-	for _, d := range t.context {
+	mine := s.context()
+	for _, d := range t.context() {
 		for len(mine) > 0 && mine[0].Origin < d.Origin {
 			mine = mine[1:]
 		}
@@ -104,24 +125,26 @@ func Join(a, b State) State {
 	if b.Covers(a) {
 		return b
 	}
-	return State{siblings: make([]Sibling, 0, len(a.siblings)+len(b.siblings))}.refilled(a, b)
+	j := &Joiner{siblings: make([]Sibling, 0, len(a.siblings)+len(b.siblings))}
+	return j.refill(a, b)
 }
 
 // A Joiner is memory for one join at a time. Its zero value is ready.
-type Joiner struct{ last State }
+type Joiner struct {
+	dots     []frontier.Dot
+	siblings []Sibling
+}
 
 // Join is Join with no allocation. The result is valid until j is used again.
 func (j *Joiner) Join(a, b State) State {
 	if a.Covers(b) {
 		return a
 	}
-	j.last = j.last.refilled(a, b)
-	return j.last
+	return j.refill(a, b)
 }
 
-// refilled is the join of a and b, in the memory of s.
-func (s State) refilled(a, b State) State {
-	siblings := s.siblings[:0]
+func (j *Joiner) refill(a, b State) State {
+	siblings := j.siblings[:0]
 	for x, y := a.siblings, b.siblings; len(x)+len(y) > 0; {
 		if len(y) == 0 || len(x) > 0 && CompareDots(x[0].Dot, y[0].Dot) <= 0 {
 			if len(y) > 0 && x[0].Dot == y[0].Dot && (x[0].in.bare || y[0].life.markedLaterThan(x[0].life)) {
@@ -137,7 +160,8 @@ func (s State) refilled(a, b State) State {
 			y = y[1:]
 		}
 	}
-	return State{mergeContexts(s.context[:0], a.context, b.context), siblings}
+	j.dots, j.siblings = mergeContexts(j.dots[:0], a.context(), b.context()), siblings
+	return State{&j.dots, siblings}
 }
 
 // mergeContexts appends each origin's later dot to an empty slice.
@@ -207,12 +231,20 @@ func (s State) Stamp() int64 {
 
 // with is the record at dot that leaves s with just some siblings. It shares no memory with them.
 func (s State) with(dot frontier.Dot, siblings ...Sibling) State {
-	next := State{mergeContexts(nil, s.context, []frontier.Dot{dot}), make([]Sibling, len(siblings))}
-	for i := range siblings {
-		next.siblings[i] = siblings[i].Clone()
-	}
-	slices.SortFunc(next.siblings, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
+	in := new(setRoom)
+	next := in.state(mergeContexts(in.dots[:0], s.context(), []frontier.Dot{dot}), in.copyOf(siblings))
+	sortByDot(next.siblings)
 	return next
+}
+
+// sortByDot copies no sibling if they are in order, as they mostly are.
+func sortByDot(siblings []Sibling) {
+	for i := 1; i < len(siblings); i++ {
+		if CompareDots(siblings[i-1].Dot, siblings[i].Dot) > 0 {
+			slices.SortFunc(siblings, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
+			return
+		}
+	}
 }
 
 // only is s with just some of its siblings.
@@ -227,7 +259,7 @@ func (s State) only(keep func(*Sibling) bool) State {
 				kept = append(kept, s.siblings[i])
 			}
 		}
-		return State{s.context, kept}
+		return State{s.dots, kept}
 	}
 	return s
 }
@@ -254,4 +286,14 @@ func (s State) Forked() bool {
 }
 
 // Touches reports whether f holds any write that s has seen.
-func (s State) Touches(f frontier.Frontier) bool { return slices.ContainsFunc(s.context, f.Has) }
+func (s State) Touches(f frontier.Frontier) bool { return slices.ContainsFunc(s.context(), f.Has) }
+
+// anyOf is slices.ContainsFunc for items that are too large to copy.
+func anyOf[T any](items []T, is func(*T) bool) bool {
+	for i := range items {
+		if is(&items[i]) {
+			return true
+		}
+	}
+	return false
+}

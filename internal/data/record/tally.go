@@ -143,7 +143,7 @@ func (s *Sibling) seen() []frontier.Dot {
 }
 
 // hadSeen reports whether s is a row's count from nothing that began after a write.
-func (s *Sibling) hadSeen(d frontier.Dot) bool { return State{context: s.seen()}.hasSeen(d) }
+func (s *Sibling) hadSeen(d frontier.Dot) bool { return State{dots: s.saw}.hasSeen(d) }
 
 // The encoding is
 //

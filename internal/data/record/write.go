@@ -67,7 +67,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	if len(left) > 0 {
 		return s.with(w.Dot, append(left, *own)...), v.losing(), r
 	}
-	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, v.losing(), r
+	return in.state(mergeContexts(in.dots[:0], s.context(), []frontier.Dot{w.Dot}), in.siblings[:]), v.losing(), r
 }
 
 // check gives the result of op, as far as it depends on what the key shows.
@@ -190,7 +190,7 @@ func (s State) counted(v *view, op *Op, w Write, tallies []tally) (next Sibling)
 		nothing.base.author, nothing.shares = from.base.author, from.shares
 	}
 	if isRow && !s.IsZero() {
-		nothing.saw = new(slices.Clone(s.context))
+		nothing.saw = new(slices.Clone(s.context()))
 	}
 	next = nothing.incremented(op, w, false, tallies)
 	v.goOn(&next, op, w, &life{pins: from.life.orNone().pins})
@@ -203,11 +203,11 @@ func (s State) isUpToDate(v *view, log frontier.Origin, isRow bool) bool {
 	if !isRow && v.top().stamp == v.winner.base.stamp {
 		return true
 	}
-	i := slices.IndexFunc(s.context, func(d frontier.Dot) bool { return d.Origin == log })
-	if i < 0 || s.context[i] == v.winner.Dot || s.context[i] == v.winner.base.dot {
+	i := slices.IndexFunc(s.context(), func(d frontier.Dot) bool { return d.Origin == log })
+	if i < 0 || s.context()[i] == v.winner.Dot || s.context()[i] == v.winner.base.dot {
 		return true
 	}
-	return slices.ContainsFunc(v.cells, func(c cell) bool { return c.Dot == s.context[i] && c.shows() })
+	return slices.ContainsFunc(v.cells, func(c cell) bool { return c.Dot == s.context()[i] && c.shows() })
 }
 
 // retimed is the winner with the deadline of op. It still names the value's writer. It is a copy, so a Set that has missed it makes a conflict of it.

@@ -103,6 +103,9 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	// and each removal copies the rest (1.9 s for 2 million entries). Turn it on when history outgrows the disk and nobody
 	// needs old conflicts. See journal/decisions/removing-history.md.
 	flags.DurationVar(&f.node.HistoryAge, "history-age", 0, "remove conflicts that lost longer ago than this, such as 720h; the longest setting of any node counts (default: keep them)")
+	// Lets a keeper serve with no other node, from about 3 s after a break. Off, since its writes are then on one disk only.
+	// Turn it on where a node travels by itself, as in a truck. See journal/decisions/an-island-of-one.md.
+	flags.BoolVar(&f.node.Solo, "solo", false, "when this keeper is alone, go on as an island of one; its writes are then on one disk until it meets another node")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log: text or json")
 	// Lets a drill give one node a wrong clock; it has no gain to measure. Off, since it falsifies the time. Turn it on
@@ -244,6 +247,8 @@ func (f *serveFlags) check() error {
 		return errors.New("--log-format must be text or json")
 	case f.node.HistoryAge != 0 && f.node.HistoryAge < time.Second:
 		return errors.New("--history-age must be 1s or more, or 0 to keep all history")
+	case f.node.Solo && f.node.Role == cache.RoleCache:
+		return errors.New("--solo needs a whole copy, so it cannot go with --role cache")
 	case f.node.MaxConnections < 1:
 		return errors.New("--max-connections must be 1 or more")
 	}

@@ -38,8 +38,8 @@ func (d *drill) judge(end ending, changes []mesh.Change) {
 	f.Keys = d.keys.Uses()
 	run := &check.Run{Keys: f.Keys, Keepers: f.Keepers(), Dumps: end.dumps, KeyName: d.keys.Name, Sessions: f.Log.Sessions,
 		Changes: f.Changes, Starts: f.Starts, Turmoil: append(d.turmoil(), d.blurred...), Limits: d.limits(changes)}
-	for _, node := range d.nodes {
-		run.Nodes = append(run.Nodes, node.ID)
+	for _, node := range d.sc.Nodes() {
+		run.Nodes, run.Solo = append(run.Nodes, node.ID), append(run.Solo, node.Solo)
 	}
 	for node := range d.nodes {
 		run.Detours = append(run.Detours, f.Detours(node))

@@ -66,7 +66,7 @@ func chaos(seed uint64, log io.Writer, more func(*storm) []func(), changes ...ch
 	} else if o.Streams {
 		w.startStreams()
 	}
-	s := storm{World: w}
+	s := storm{World: w, lostDisk: slices.Contains(w.record.Solo, true)} // a solo node's may have the only copy
 	// Each run uses only some kinds of fault, so that rare mixes are not drowned out.
 	var kinds []func()
 	for len(kinds) == 0 {

@@ -97,7 +97,7 @@ func (m *Machine) noteLog(r slog.Record) {
 			}
 		}
 		m.checkFollow(next)
-		m.follows = next
+		m.follows, m.wentSolo = next, m.wentSolo || next.Host == m.ID && next.standby == m.ID
 		name := next.String()
 		if _, known := m.w.pairs[name]; !known {
 			m.w.pairs[name] = reign{m.follows, m.w.now}
@@ -107,9 +107,15 @@ func (m *Machine) noteLog(r slog.Record) {
 	}
 }
 
-// noteTail runs before each write to m's log. Every batch goes to a standby's tail first.
+// noteTail runs before each write to m's log. Every batch goes to a standby's tail first, or to the log of a solo host.
 func (w *World) noteTail(m *Machine) {
-	for _, b := range m.Node.Tail() {
+	batches := m.Node.Tail()
+	if m.spec.Solo {
+		batches = slices.Concat(batches, slices.DeleteFunc(m.Node.Unsynced(), func(b record.Batch) bool {
+			return !m.wentSolo || len(b.Data) == 0 || w.batches[b.Range] != nil
+		}))
+	}
+	for _, b := range batches {
 		p := w.batches[b.Range]
 		if p == nil {
 			p = w.noteBatch(b)

@@ -35,12 +35,12 @@ type shown struct {
 	versions map[string]string // by key
 }
 
-// checkFollow requires that a process's epoch only rises, and that an epoch has one standby, which is not its host.
+// checkFollow requires that a process's epoch only rises, and that an epoch has one standby, which is not its host unless that is solo.
 func (m *Machine) checkFollow(next pair) {
 	if !next.After(m.follows.Epoch) {
 		m.w.failf("invariant: %s went from epoch %v to %v", m.ID, m.follows.Epoch, next.Epoch)
 	}
-	if first, known := m.w.pairs[next.String()]; next.standby == next.Host || known && first.standby != next.standby {
+	if first, known := m.w.pairs[next.String()]; next.standby == next.Host && !m.w.Machine(next.Host).spec.Solo || known && first.standby != next.standby {
 		m.w.failf("invariant: %s follows epoch %v with the standby %s, and others with %q", m.ID, next.Epoch, next.standby, first.standby)
 	}
 }

@@ -50,6 +50,7 @@ type Machine struct {
 	Disk      *memfs.FS
 	oldDisk   *memfs.FS
 	lostDisks []lostDisk
+	wentSolo  bool
 	damaged   bool
 	hungUntil time.Duration // disk jobs wait for this
 	filesLag  time.Duration // how much longer it takes to write a file than to add to a log
@@ -183,7 +184,7 @@ func (m *Machine) boot() {
 	m.process = p
 	node, err := member.New(member.Config{
 		ID: m.ID, CopyOf: m.copyOf, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
-		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Release: cmp.Or(m.release, m.w.Release), FreesEagerly: m.w.FreesEagerly,
+		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Solo: m.spec.Solo, Release: cmp.Or(m.release, m.w.Release), FreesEagerly: m.w.FreesEagerly,
 	}, member.Env{
 		FS: m.Disk, Runner: runner{m, p}, Pacer: jobPacer{p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Scripts: server.NewScripts(), Log: slog.New(logHandler{m}), Heard: m.noteMessage,
 		Send: func(to netip.AddrPort, packet []byte) {

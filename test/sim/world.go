@@ -115,7 +115,7 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 	w.dueFor, w.sums, w.bulkSize = map[string]*keyDues{}, map[frontier.Range]uint32{}, map[string]int{}
 	for i, spec := range sc.Nodes() {
 		w.machines = append(w.machines, newMachine(w, i, spec))
-		w.record.Nodes = append(w.record.Nodes, spec.ID)
+		w.record.Nodes, w.record.Solo = append(w.record.Nodes, spec.ID), append(w.record.Solo, spec.Solo)
 	}
 	w.record.Keepers = make([][]check.Span, len(w.machines))
 	w.record.Detours = make([][]check.Span, len(w.machines))

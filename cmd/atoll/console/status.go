@@ -23,9 +23,12 @@ func PrintStatus(out io.Writer, s *status.Status, all bool) error {
 	}
 	fmt.Fprintf(table, "This node\t%s, a %s at site %s\n", s.Node, s.Role, s.Site)
 	fmt.Fprintf(table, "Island\t%d of %s\n", s.Members, Count(len(s.Nodes), "node"))
-	if s.Host == "" {
+	switch s.Host {
+	case "":
 		fmt.Fprintln(table, "Host\tnone")
-	} else {
+	case s.Standby:
+		fmt.Fprintf(table, "Host\t%s, alone, in epoch %s\n", s.Host, s.Epoch)
+	default:
 		fmt.Fprintf(table, "Host\t%s, with standby %s, in epoch %s\n", s.Host, s.Standby, s.Epoch)
 	}
 	if s.Store != nil {

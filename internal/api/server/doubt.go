@@ -33,7 +33,7 @@ func (s *Server) doubt(name string, now time.Duration, forACL bool) users.Doubt 
 			return users.Unmet
 		case status.Seeking, status.Expecting && wary:
 			return users.Waiting
-		case status.Members > 1:
+		case status.Members > 1, status.Host != "":
 			s.logins.met.Store(true)
 			s.logins.settled.Store(!status.Expecting)
 		}

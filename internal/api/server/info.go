@@ -69,7 +69,7 @@ func (c *conn) info(args [][]byte) {
 	section("Cluster", "cluster_enabled", 0)
 	section("Atoll", append([]any{"atoll_node", status.Node, "atoll_site", status.Site, "atoll_role", status.Role,
 		"atoll_host", status.Host, "atoll_standby", status.Standby, "atoll_epoch", status.Epoch,
-		"atoll_members", status.Members, "atoll_has_copy", bit(status.Joined), "atoll_ready", bit(status.Ready), "atoll_fresh", bit(s.backend.Serving(c.now)),
+		"atoll_members", status.Members, "atoll_unshared_writes", status.Unshared, "atoll_has_copy", bit(status.Joined), "atoll_ready", bit(status.Ready), "atoll_fresh", bit(s.backend.Serving(c.now)),
 		"atoll_settled", bit(status.Settled), "atoll_merging", bit(status.Merging), "atoll_host_reads", s.backend.HostReads(),
 		"atoll_keys", stats.Keys, "atoll_tombstones", stats.Tombstones, "atoll_history", stats.History,
 	}, fingerprint...)...)

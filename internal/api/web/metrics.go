@@ -91,6 +91,7 @@ func (m series) island(s *status.Status) {
 	m.gauge("info", "The node's names.", 1, "node", s.Node, "site", s.Site, "version", s.Version)
 	m.gauge("is_keeper", "1 if the node serves from a whole copy, or will once a thin link has brought that up to date.", bit(s.Role == "keeper"))
 	m.gauge("is_host", "1 if the node is its island's host.", bit(s.Host == s.Node))
+	m.gauge("unshared_writes", "Saved writes that only this node has.", float64(s.UnsharedWrites))
 	m.gauge("is_standby", "1 if the node is its island's standby.", bit(s.Standby == s.Node))
 	m.gauge("has_host", "1 if the node follows a confirmed host.", bit(s.Host != ""))
 	m.gauge("members", "Nodes in this island.", float64(s.Members))

@@ -146,3 +146,6 @@ func (p Parent) append(b []byte) []byte {
 func readParent(r *wire.Reader) Parent {
 	return Parent{Read(r), r.Bool(), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, ReadAncestor)}
 }
+
+// Solo reports whether the host is alone, and stands by for itself.
+func (o *Opening) Solo() bool { return o.Standby != "" && o.Standby == o.Epoch.Host }

@@ -23,6 +23,8 @@ type Status struct {
 	Partial bool `json:"partial"`
 	// Unmirrored says that the host or its standby lacks a whole copy, or something that this node holds.
 	Unmirrored bool `json:"unmirrored"`
+	// UnsharedWrites counts those that this node saved alone, and that no other is known to have.
+	UnsharedWrites uint64 `json:"unshared_writes"`
 	// Merging says that another island has joined this one, and that this node cannot yet show all of its writes, or all the losers that others list.
 	// A cache goes by the last answer that its keeper gave it.
 	Merging bool `json:"merging"`

@@ -9,6 +9,7 @@ type Summary struct {
 	Members, Absent      int // the known nodes in its island, and outside it
 	// Detours counts each start and each end of serving through another in spite of a whole copy, so it is odd during one.
 	Detours       int
+	Unshared      uint64 // writes that it saved alone, and that no other node is known to have
 	Ready, Joined bool
 	Settled       bool // no change of role or standby is due or under way
 	Blank         bool // it has an island, in which no node remembers a host

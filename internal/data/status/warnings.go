@@ -40,7 +40,11 @@ type rule struct {
 var rules = []rule{
 	{"alone", Critical, "Check this machine's network, and that another node is running with the same secret. Two nodes are enough to serve.",
 		func(s *Status) string {
-			return when(s.Members == 1, "This node is alone, so it refuses reads and writes.")
+			return when(s.Members == 1 && s.Host == "", "This node is alone, so it refuses reads and writes.")
+		}},
+	{"unshared_writes", Degraded, "Bring it within reach of another node, or carry its writes out in a file. Until then, keep its folder.",
+		func(s *Status) string {
+			return when(s.UnsharedWrites > 0 || s.Members == 1 && s.Host != "", fmt.Sprintf("This node has been working alone. Saved writes that only it has: %d.", s.UnsharedWrites))
 		}},
 	{"no_host", Critical, "An election takes up to 5 s. If this lasts, look for failed disks, or for an island whose nodes have all never joined the mesh. If every node's disk was emptied, run atoll recover on one of them.",
 		func(s *Status) string {
@@ -151,7 +155,7 @@ var rules = []rule{
 		}},
 	{"unmirrored", Notice, "Stop no node until that has passed; atoll status --wait says when.",
 		func(s *Status) string {
-			return when(s.Host != "" && !s.Partial && s.Unmirrored, "The host and its standby do not yet both have all that this node and the host hold.")
+			return when(s.Host != "" && !s.Partial && s.Unmirrored && s.Members > 1, "The host and its standby do not yet both have all that this node and the host hold.")
 		}},
 }
 

@@ -6,6 +6,7 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/island/fresh"
+	"atoll/internal/mesh/view"
 )
 
 // A former standby must discard what its island has gone on without, before it reports its tail to a call. See epoch.Dropped.
@@ -23,8 +24,11 @@ func (e *Elector) Dropped() []epoch.Dropped {
 // callsWithout is the list that goes with a call.
 func (e *Elector) callsWithout() []epoch.Dropped { return slices.Concat(e.Dropped(), e.learned) }
 
-// roomForRival reports whether two known nodes are left beside a host and its standby.
-func (e *Elector) roomForRival() bool { return len(e.view.Members)+e.view.Absent >= 4 }
+// roomForRival reports whether two known nodes are left beside a host and its standby, or a solo one.
+func (e *Elector) roomForRival() bool {
+	known := len(e.view.Members) + e.view.Absent
+	return known >= 4 || known == 3 && (e.view.SoloAbsent || slices.ContainsFunc(e.view.Members, (*view.Advert).Solo))
+}
 
 // noteOverslept comes before a call. Two others may have gone on without what a host dropped on waking, so it does too.
 func (e *Elector) noteOverslept() {

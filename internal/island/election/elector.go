@@ -116,7 +116,8 @@ type Elector struct {
 	lastCallAt       time.Duration
 	answering, rival epoch.Epoch // the call last reported to, and the one before
 	reportedAt       time.Duration
-	toldAnother      bool // since it followed its epoch, it has reported to another caller than that one's host
+	toldAnother      bool          // since it followed its epoch, it has reported to another caller than that one's host
+	aloneFrom        time.Duration // if it is alone
 	early            []earlyReport
 
 	leading
@@ -176,6 +177,9 @@ func (e *Elector) Notice() []byte { return e.notice }
 // SetView takes a changed view. Step must follow.
 func (e *Elector) SetView(now time.Duration, v *view.View) {
 	e.noteLosses(now, v)
+	if e.view == nil || len(e.view.Members) > 1 {
+		e.aloneFrom = now
+	}
 	previous := e.notices
 	e.view, e.notices = v, nil
 	for _, m := range v.Core {

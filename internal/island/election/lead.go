@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -87,17 +88,17 @@ func (e *Elector) linked(peer string) bool {
 
 func (e *Elector) lead(now time.Duration) (next time.Duration) {
 	next = now + reportEvery
-	if e.standbyView != e.view || e.standby != nil && !e.linked(e.standby.ID) {
-		e.standbyView, e.standby = e.view, chooseStandby(e.view, e.linked)
+	if e.standbyView != e.view || e.standby != nil && e.standby.ID != e.ID && !e.linked(e.standby.ID) {
+		e.standbyView, e.standby = e.view, cmp.Or(chooseStandby(e.view, e.linked), e.soloStandby())
 	}
 	if e.standby == nil {
 		e.stepDown()
 		return next
 	}
 	// A second host is worse than a slower failover, and the network may still be connected.
-	// A sealed host may call meanwhile, so that the nodes which the search finds report at once.
+	// A sealed host or a solo node may call meanwhile, so that the nodes which the search finds report at once.
 	held := e.searching(now) && !e.succeeds(now)
-	if held && e.role != hosting {
+	if held && e.role != hosting && e.standby.ID != e.ID {
 		return next
 	}
 	if why := e.reasonToCall(now); why != "" {
@@ -112,7 +113,7 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 	if e.call == nil || held {
 		return next
 	}
-	if until := max(e.leadersDue(epoch.Epoch{}), e.membersDue(now), e.splitDue(now), e.leafDue()); now < until {
+	if until := max(e.leadersDue(epoch.Epoch{}), e.membersDue(now), e.splitDue(now), e.leafDue(), e.soloDue()); now < until {
 		return min(until, next)
 	}
 	e.open(now)
@@ -149,6 +150,8 @@ func (e *Elector) reasonToCall(now time.Duration) string {
 	switch {
 	case standby == nil || !standby.DiskOK:
 		return "the standby is lost"
+	case e.following.Solo() && e.standby.ID != e.ID:
+		return "the node is no longer alone"
 	case standby.Stopping() && e.Draining != nil && e.Draining(now):
 	case standby.Cache && standby.Standing == view.Joined && !e.standby.Cache, standby.Stopping() && !e.standby.Stopping():
 		return "the standby is stopping"
@@ -311,7 +314,9 @@ func (e *Elector) open(now time.Duration) {
 		o.Earlier = o.Epoch.Number - e.following.Run().First
 	}
 	e.call = nil
-	e.Links.Send(o.Standby, link.Write, o.Append([]byte{wire.KindEnlist}))
+	if !o.Solo() {
+		e.Links.Send(o.Standby, link.Write, o.Append([]byte{wire.KindEnlist}))
+	}
 	e.follow(now, o, hosting)
 }
 

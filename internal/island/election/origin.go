@@ -38,7 +38,7 @@ func (b baton) message() []byte { return b.next.Append(b.from.Append([]byte{wire
 
 // hasBaton reports whether this node's sealed duty has a baton to pass on.
 // What an island wrote from nothing must stay apart from all else, so it has none.
-func (e *Elector) hasBaton() bool { return e.role == standingBy && e.following.Partial == nil }
+func (e *Elector) hasBaton() bool { return e.following.Standby == e.ID && e.following.Partial == nil }
 
 // bequeath returns the standby's baton if it belongs to the process that calls.
 // after is the epoch that the caller follows.

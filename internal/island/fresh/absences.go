@@ -33,7 +33,7 @@ type absences struct {
 type absence struct {
 	leftAt, backAt time.Duration
 	back           bool
-	leaf           bool // it left as one
+	leaf, solo     bool // it left as one
 	split          bool // settled, whatever leftAt says
 	// brought is the latest other epoch that the node was seen in, within MaxAge of its return.
 	brought epoch.Epoch
@@ -60,35 +60,37 @@ func (s *absences) missed(now time.Duration, id string) bool {
 	return !s.byNode[id].back && !s.split(now, id)
 }
 
-// countMissed counts the nodes that left the view before a time and are still missed, and the leaves among them.
-func (s *absences) countMissed(now, before time.Duration) (count, leaves int) {
+// countMissed counts the nodes that left the view before a time and are still missed, and the leaves and solo ones among them.
+func (s *absences) countMissed(now, before time.Duration) (count, leaves, solos int) {
 	if now >= max(s.lastLeft, s.countFrom)+splitAfter {
-		return 0, 0
+		return 0, 0, 0
 	}
 	for id, a := range s.byNode {
 		if !a.back && a.leftAt < before && s.missed(now, id) {
 			if count++; a.leaf {
 				leaves++
+			} else if a.solo {
+				solos++
 			}
 		}
 	}
-	return count, leaves
+	return count, leaves, solos
 }
 
 // missesAny reports whether any node that has been in the view is missed.
 func (s *absences) missesAny(now time.Duration) bool {
-	count, _ := s.countMissed(now, math.MaxInt64)
+	count, _, _ := s.countMissed(now, math.MaxInt64)
 	return count > 0
 }
 
 // missesIsland reports whether the nodes that left before a time, and are still missed, are enough to have a host.
-// If they are all leaves they are not quick: they save nothing for LeafWait, so a short break shows long before any of that is due.
+// If they are all leaves, or one solo node, they are not quick: they save nothing for LeafWait, so a short break shows long before any of that is due.
 func (s *absences) missesIsland(now, before time.Duration) (enough, quick bool) {
 	if now < s.startedAt+splitAfter { // it cannot count those that it has never seen
 		return true, true
 	}
-	count, leaves := s.countMissed(now, before)
-	return count > 1, count > max(1, leaves)
+	count, leaves, solos := s.countMissed(now, before)
+	return count > 1 || solos > 0, count > max(1, leaves)
 }
 
 // justBack reports whether a member has come back from a short break within MaxAge.
@@ -116,7 +118,7 @@ func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
 	for was := range s.view.NotIn(v) {
 		if m := v.Member(was.ID); m == nil || m.Boot != was.Boot {
 			a := s.byNode[was.ID] // a meeting that is too brief for a merge does not end a split
-			s.byNode[was.ID], s.lastLeft = absence{leftAt: now, leaf: was.Leaf, split: s.rivalry && a.split && now-a.backAt < MaxAge}, now
+			s.byNode[was.ID], s.lastLeft = absence{leftAt: now, leaf: was.Leaf, solo: was.Solo(), split: s.rivalry && a.split && now-a.backAt < MaxAge}, now
 		}
 	}
 	for m := range v.NotIn(s.view) {

@@ -308,7 +308,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 
 // Vouch takes a proof that this node makes as host, and completes it for the others.
 func (b *Barrier) Vouch(now time.Duration, p Proof) Proof {
-	p.Sure, p.Split = b.doubts.sees(now, &b.absent), b.absent.view.Absent > 1
+	p.Sure, p.Split = b.doubts.sees(now, &b.absent), b.absent.view.Absent > 1 || b.absent.view.SoloAbsent
 	b.Add(now, p)
 	p.Owed, p.Waived = b.Owed(p.Holds), b.waived.Intersect(b.due)
 	p.Sure = p.Silence == 0 && b.AsOf(p.Holds.Union(p.Owed)) >= p.AsOf

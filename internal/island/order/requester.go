@@ -133,6 +133,8 @@ type Route struct {
 	CaughtUp bool
 	// Hopeless says that waiting for a host is no use.
 	Hopeless bool
+	// NotBefore is when the first request came that the followed epoch may run.
+	NotBefore time.Duration
 	// Moved says that the path to the host has changed, so requests may be lost.
 	Moved     bool
 	RoundTrip time.Duration
@@ -278,10 +280,23 @@ func (q *Requester) step(now time.Duration, route Route) (next time.Duration) {
 		return len(s.calls) == 0
 	})
 	if route.Confirmed && len(q.earlier) == 0 {
+		q.refuseBefore(route.NotBefore)
 		return q.send(now, route)
 	}
 	q.waiting.rank(q.demand.overloaded)
 	return q.sweepAt
+}
+
+func (q *Requester) refuseBefore(at time.Duration) {
+	if at == 0 {
+		return
+	}
+	for _, c := range q.waiting.calls {
+		if c.held && c.cameAt < at {
+			q.refuse(c, refusal.NoHost)
+		}
+	}
+	q.waiting.oldest()
 }
 
 func (q *Requester) sweep(now time.Duration, hopeless bool) {

@@ -217,7 +217,7 @@ func (a *Advert) valid() bool {
 		}
 		last = l.Peer
 	}
-	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Health <= Slow|Lagging|Hung|Unsaved && a.Bid <= Incumbent|Adrift|Rooted|Delayed &&
+	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Health <= Slow|Lagging|Hung|Unsaved && a.Bid <= Incumbent|Adrift|Rooted|Delayed|Solo &&
 		len(a.Notice) <= MaxNotice
 }
 

@@ -9,7 +9,11 @@ const (
 	Adrift                    // it is on the wide side, but as host would first have to fetch much
 	Rooted                    // its own site makes most of the writes
 	Delayed                   // its thin links may only be behind other traffic's queue
+	Solo                      // alone, it goes on as an island of one
 )
+
+// Solo reports whether the node goes on alone.
+func (a *Advert) Solo() bool { return a.Bid&Solo != 0 }
 
 // AnnounceBid is Announce for the advert's Bid.
 func (m *Mesh) AnnounceBid(bid Bid) {

@@ -30,6 +30,7 @@ type node struct {
 	strikes   uint64   // see stock.Bystander
 
 	member    bool
+	notSolo   bool // as it last left the view
 	lastAge   lastAge
 	strayedAt time.Duration // when its advert arrived, or it left the view
 	unsent    bool          // its advert is news to the neighbours

@@ -112,6 +112,7 @@ func (m *Mesh) noteAbsences(now time.Duration, v *View) {
 		}
 		if old := m.view; old != nil && int(n.slot) < len(old.bySlot) && old.bySlot[n.slot] != nil {
 			m.noteFailure(now, n, old.bySlot[n.slot].Boot)
+			n.notSolo = !old.bySlot[n.slot].Solo()
 			m.hasLastAges = m.hasLastAges || n.lastAge.Age != Age{}
 			h := m.flaps.history[n]
 			h.leftAt, h.leftBoot, m.probes.lostAt = now, h.boot, now
@@ -123,7 +124,7 @@ func (m *Mesh) noteAbsences(now time.Duration, v *View) {
 		if h := m.flaps.history[n]; h != nil {
 			leftAt = max(leftAt, h.leftAt)
 		}
-		v.Left = append(v.Left, leftAt)
+		v.Left, v.SoloAbsent = append(v.Left, leftAt), v.SoloAbsent || !n.notSolo
 		if leftAt == m.own.started && n.site == m.self.site {
 			if v.Unmet++; compareRanks(n.ram, n.id, m.self.ram, m.self.id) < 0 {
 				v.UnmetAbove++

@@ -15,6 +15,8 @@ type View struct {
 	Core    []*Advert // those of them that are not leaves, and this node. No other has a notice or an account, or can be elected
 	Whole   []*Advert // those of them that have a whole copy
 	Absent  int       // how many known nodes are outside it, but for forgotten ones
+	// SoloAbsent says that one of those goes on alone, or may, since this process has not seen it.
+	SoloAbsent bool
 	// Left is when each of those left it, or this node started.
 	Left []time.Duration
 	// Unmet is how many of them are of this node's site, and have not been seen since it started. UnmetAbove of those outrank it.

@@ -26,8 +26,11 @@ type incumbency struct {
 }
 
 func (n *Node) bid(now time.Duration) (bid view.Bid) {
+	if n.cfg.Solo {
+		bid = view.Solo
+	}
 	if n.rooted(now) {
-		bid = view.Rooted
+		bid |= view.Rooted
 	}
 	if n.mesh.OnlyDelayed() {
 		bid |= view.Delayed

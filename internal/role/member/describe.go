@@ -29,6 +29,7 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 		HostChanges: n.hostLog.describe(at), Totals: status.Totals{HostChanges: n.hostLog.count, HostReads: n.HostReads()},
 	}
 	s.Unmirrored, s.Unaccounted = !n.mirrored(), n.mesh.Unaccounted()
+	s.UnsharedWrites = own.Unshared
 	s.Merging, s.LastMerge = n.merging(), n.describeLastMerge(now, at)
 	s.BehindS = n.secondsBehind(now)
 	s.Level = n.describeLevel()

@@ -15,6 +15,7 @@ import (
 // A duty is an order.Host or an order.Standby.
 type duty interface {
 	Message(now time.Duration, kind byte, r *wire.Reader) error
+	Next() frontier.Dot
 	Partner() string
 	Seal() epoch.Marks
 	Sealed() bool
@@ -33,6 +34,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	n.discardDropped(o.Epoch.Host, o.Dropped)
 	n.callers = nil
 	n.endDuty(o)
+	n.unshared.follow(o, n.cfg.ID, n.replica.Accepted())
 	if h, ok := n.duty.(*order.Host); ok {
 		n.unsettled = n.unsettled.Union(h.Unsettled())
 	}
@@ -46,8 +48,6 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	n.duty, n.epochText, n.followedAt = nil, o.Epoch.String(), now
 	n.tailOffer, n.tailAt = order.TailOffer{}, now
 	switch n.cfg.ID {
-	case o.Standby:
-		n.duty = order.NewStandby(o, n.links, n.replica)
 	case o.Epoch.Host:
 		h := order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now, Clock: n.deadlineClock,
 			OutOfIsland: func(f frontier.Frontier) frontier.Frontier { return n.barrier.OutOfIsland(f).Minus(n.replica.Held()) },
@@ -57,6 +57,8 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 		h.Forgone, n.meeting = n.forgone, meeting{known: o.Inherited().Union(o.Own())}
 		h.Held = n.replica.Held
 		h.Roll, h.Scout, h.Torn, n.duty = n.roll, n.scout, n.torn, h
+	case o.Standby:
+		n.duty = order.NewStandby(o, n.links, n.replica)
 	}
 }
 
@@ -117,7 +119,7 @@ func (n *Node) available() frontier.Frontier {
 
 func (n member) Continuous(now time.Duration) bool { return n.lease.Continuous(now) }
 
-func (n member) NextDot() frontier.Dot { return n.duty.(*order.Standby).Next() }
+func (n member) NextDot() frontier.Dot { return n.duty.Next() }
 
 func (n member) Whole() bool { return n.whole() }
 

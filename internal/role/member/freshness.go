@@ -22,6 +22,9 @@ func (n *Node) stepFreshness(now time.Duration) {
 		n.giveAccount(now)
 	}
 	heard := n.links.ReachedAt()
+	if n.hostsSolo() {
+		heard = now
+	}
 	if n.barrier.Wary() { // apps read without the loop, so the lease must run out in a freeze
 		heard = min(heard, now+health.Late-fresh.MaxAge)
 	}
@@ -72,7 +75,7 @@ func (n *Node) prover(o *epoch.Opening) func(now, asOf time.Duration, standbyHol
 		serial++
 		holds := n.replica.Held()
 		p := fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds, Silence: max(0, n.relay.Silence(now)-(now-asOf)),
-			Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Read(now), Skipped: n.duty.Skipped(), Losers: n.relay.LosersBelow(now)}
+			Mirrored: !o.Solo() && standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Read(now), Skipped: n.duty.Skipped(), Losers: n.relay.LosersBelow(now)}
 		n.tookProof(now, n.barrier.Vouch(now, p))
 	}
 }
@@ -105,6 +108,7 @@ func (n *Node) tookProof(now time.Duration, p fresh.Proof) {
 	n.trustProof(now, p)
 	n.noteReach(now, p)
 	n.noteMerge(now)
+	n.noteShared()
 	// Not by p, which may be of an epoch that the node does not follow yet.
 	n.noticeRecovery(n.barrier.HostHolds())
 	if n.whole() { // what another keeper has for it must not fall due here, or it would lose its standing

@@ -16,6 +16,9 @@ func (n *Node) Link(peer string) (link.Info, bool) { return n.links.Peer(peer) }
 // Tail is the batches that the node was given as a standby, and does not show yet.
 func (n *Node) Tail() []record.Batch { return n.replica.Tail() }
 
+// Unsynced is the batches that wait for the node's log.
+func (n *Node) Unsynced() []record.Batch { return n.replica.Unsynced() }
+
 // Queued counts the bytes that wait to be sent to a peer.
 func (n *Node) Queued(peer string) (bytes int) {
 	for class := link.Control; class <= link.Backlog; class++ {

@@ -76,8 +76,8 @@ func (n *Node) nextCompany() company {
 	return next
 }
 
-func (n *Node) resumeLastWrites() {
-	if batches := n.replica.TakeLastBatches(); len(n.meta.company.keepers) > 0 && !n.replica.Damaged() {
+func (n *Node) resumeLastWrites(batches []record.Batch) {
+	if len(n.meta.company.keepers) > 0 && !n.replica.Damaged() {
 		n.lastWrites.batches = batches
 	}
 }

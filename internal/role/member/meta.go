@@ -63,6 +63,8 @@ type meta struct {
 	handedOn   frontier.Frontier // see present.Position
 	unmet      []string          // see reclaim.Contacts
 
+	unshared unshared
+
 	neverAgreed bool // see wallWatch
 	company     company
 	fallback    fallback
@@ -89,7 +91,7 @@ func (m meta) encode() []byte {
 	b = m.handedOn.Append(wire.AppendList(m.lead.append(b), m.settings, fresh.Reading.Append))
 	b = m.fallback.append(wire.AppendBool(wire.AppendTexts(append(b, noOldLists...), m.unmet), m.neverAgreed))
 	b = m.company.append(wire.AppendBytes(wire.AppendList(b, m.bystanders, stock.Bystander.Append), m.ages))
-	return wire.AppendBytes(b, m.stamping)
+	return m.unshared.append(wire.AppendBytes(b, m.stamping))
 }
 
 func parseMeta(data []byte) (meta, error) {
@@ -152,6 +154,7 @@ func parseMeta(data []byte) (meta, error) {
 			r = wire.NewReader(rest)
 			m.unmet, m.neverAgreed, m.fallback = r.Texts(), r.Bool(), readFallback(r)
 			m.bystanders, m.ages, m.company, m.stamping = wire.ReadList(r, stock.ReadBystander), r.Bytes(), readCompany(r), r.Bytes()
+			m.unshared = readUnshared(r)
 		}
 	}
 	if err := r.Done(); err != nil {
@@ -290,6 +293,7 @@ func (n *Node) saveMeta(now time.Duration) {
 		m.bystanders, changed = n.holder.Bystanders, changed || !slices.Equal(n.holder.Bystanders, n.meta.bystanders)
 	}
 	m.fallback, m.company = n.nextFallback(now), n.nextCompany()
+	changed = n.keepUnshared(&m) || changed
 	changed = n.keepStamping(&m) || changed || !m.company.equal(n.meta.company)
 	changed = changed || !m.fallback.equal(n.meta.fallback) || n.levels.Changes() != n.levels.saved || m.lead.lostTo != n.meta.lead.lostTo
 	if changed || n.mesh.HasLastAges() || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {

@@ -57,6 +57,7 @@ type Config struct {
 	Capacity         int64         // the largest store that a start may load; 0 for any
 	CheckpointBytes  int64         // 0 for the default
 	CacheBytes       int           // of served states that a cache remembers; 0 for the default
+	Solo             bool          // see election/solo.go
 	FreesEagerly     bool          // see reclaim.Reclaimer.Eager
 	Release          level.Release // level.This if it is zero
 }
@@ -141,15 +142,17 @@ type Node struct {
 	reader     wire.Reader // see dispatch
 	heldSynced []byte      // see wake.go
 
-	followedAt time.Duration
-	hostlessAt time.Duration // the last Step at which it had no open epoch
-	comeback   comeback
-	steppedAt  time.Duration
-	sleep      time.Duration // the longest that it may have planned then
-	wokeAt     time.Duration // from the last freeze
-	aloneSince time.Duration
-	lastAlone  time.Duration
-	askedAt    time.Duration // by a peer, for its apps
+	followedAt  time.Duration
+	hostlessAt  time.Duration // the last Step at which it had no open epoch
+	comeback    comeback
+	steppedAt   time.Duration
+	sleep       time.Duration // the longest that it may have planned then
+	wokeAt      time.Duration // from the last freeze
+	aloneSince  time.Duration
+	lastAlone   time.Duration
+	inCompanyAt time.Duration // the last time that its view had another node
+	unshared    unshared
+	askedAt     time.Duration // by a peer, for its apps
 
 	retiring          bool
 	retiredAt, usedAt time.Duration // see Retire
@@ -202,7 +205,9 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	record.Joined = record.Joined && !n.replica.Damaged()
 	n.standing = election.NewStanding(record)
 	n.resumeClock(now)
-	n.resumeLastWrites()
+	last := n.replica.TakeLastBatches()
+	n.resumeLastWrites(last)
+	n.resumeUnshared(last)
 	n.replica.Store().Review(n.replica.Seen(), true)
 
 	n.boot = n.rand.Uint64()
@@ -321,6 +326,7 @@ func (n *Node) applied(now time.Duration, b record.Batch) {
 		h.Applied(b)
 	}
 	n.noteOffsite(b.Range)
+	n.unshared.count(b, answered)
 	b = n.markLate(b)
 	n.feed.Publish(now, b)
 	n.desk.Applied(now, b)

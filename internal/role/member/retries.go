@@ -41,13 +41,13 @@ func (n *Node) MeshTime(now time.Duration) int64 { return n.clerk.TimeAt(now) }
 
 // endDuty keeps what the node's sealed duty knows of writes that may yet turn up.
 func (n *Node) endDuty(next *epoch.Opening) {
-	switch d := n.duty.(type) {
-	case *order.Host:
+	if d, ok := n.duty.(*order.Host); ok {
 		for _, key := range d.Unsaved(d.Opening.Epoch, next) {
 			n.clerk.Doubt(key, d.Opening.Epoch.Tag())
 		}
-	case *order.Standby:
-		n.roll.StoodBy(d.Next(), n.discarded)
+	}
+	if n.barrier.Following().Standby == n.cfg.ID {
+		n.roll.StoodBy(n.duty.Next(), n.discarded)
 	}
 	n.roll.Follow(next, func(id string) bool { return n.view.Member(id) != nil })
 }

@@ -180,6 +180,8 @@ func (n *Node) takeView(now time.Duration) {
 
 func (n *Node) noticeAlone(now time.Duration) {
 	if len(n.view.Members) > 1 {
+		n.aloneSince, n.inCompanyAt = now, now
+	} else if n.hostsSolo() {
 		n.aloneSince = now
 	} else {
 		n.lastAlone = now
@@ -189,7 +191,7 @@ func (n *Node) noticeAlone(now time.Duration) {
 		n.barrier.Alone()
 	}
 	// A peer that sends jobs has this node in its view, so this one's is about to grow.
-	n.hopeless.Store(now-max(n.aloneSince, n.askedAt) > hopelessAfter)
+	n.hopeless.Store(now-max(n.aloneSince, n.askedAt) > hopelessAfter && !n.elector.MayGoSolo())
 }
 
 func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
@@ -200,6 +202,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 		Skipped:   n.barrier.Skipped(),
 		CaughtUp:  n.lease.Met(),
 		Hopeless:  n.hopeless.Load(),
+		NotBefore: n.soloFrom(),
 		Moved:     n.route.moved,
 		RoundTrip: n.route.roundTrip,
 		HostHolds: n.barrier.HostHolds(),
@@ -223,7 +226,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 		if d.Owing = !caughtUp && n.allOwe(now); d.Owing {
 			caughtUp = true // enough for plain sets
 		}
-		caughtUp = caughtUp && !n.handsOver(now)
+		caughtUp = caughtUp && !n.handsOver(now) && !(d.Opening.Solo() && d.Forgetful)
 		next = min(next, d.Step(now, caughtUp))
 	case *order.Standby:
 		if mayConfirm && n.partnerReached() {

@@ -83,6 +83,14 @@ func (r *Replica) Add(now time.Duration, b record.Batch, urgent bool) bool {
 	return true
 }
 
+// Unsynced lists the batches that wait for the log.
+func (r *Replica) Unsynced() (batches []record.Batch) {
+	for _, it := range r.log.queue {
+		batches = append(batches, it.batch)
+	}
+	return batches
+}
+
 // Hold syncs b at once as part of the tail, without showing it, and then calls
 // synced. Calls come in the order of Hold, and only on success; on a failing
 // disk they wait until it works. Hold returns false if the tail is full and b is

@@ -61,7 +61,7 @@ func (h *hostAudit) checkReceipt(w witness) {
 	case *first.regime != *w.regime:
 		h.violate(w, "one epoch has two hosts or standbys: %s and %s", first, w)
 	}
-	if w.host == w.standby || !h.inTouch(w, w.host) || !h.inTouch(w, w.standby) {
+	if w.host == w.standby && !h.wentSolo(w) || !h.inTouch(w, w.host) || !h.inTouch(w, w.standby) {
 		h.violate(w, "%s does not name two nodes that the writer could reach", w)
 	}
 	stretch := h.stretchOf(w.Op)
@@ -100,4 +100,13 @@ func (h *hostAudit) violate(at witness, format string, witnesses ...witness) {
 		}
 		return fmt.Sprintf(format, args...)
 	})
+}
+
+// wentSolo reports whether a write's own node is its host, may go on alone, and had no company within an election of it.
+func (h *hostAudit) wentSolo(w witness) bool {
+	node := int(w.Node)
+	if node >= len(h.Solo) || !h.Solo[node] || h.Nodes[node] != w.host {
+		return false
+	}
+	return slices.ContainsFunc(h.eras[h.eraAt(w.Start-settleLimit):h.eraAt(w.End)+1], func(e era) bool { return e.turmoil || e.places[node].size < 2 })
 }

@@ -47,7 +47,7 @@ func (t *timeline) traceIslands(e int) {
 		switch {
 		case l.stretch != none:
 			t.stretches[l.stretch].To = now.to
-		case p.size > 1 && !now.turmoil:
+		case (p.size > 1 || p.solo) && !now.turmoil:
 			l.stretch = int32(len(t.stretches))
 			t.stretches = append(t.stretches, stretch{Span{max(l.settles, l.since+t.limits.Lag), now.to}, l.settles, never})
 		}
@@ -123,6 +123,8 @@ func (t *timeline) bringsNoHost(e, node int, island int32) bool {
 		switch p := era.places[node]; {
 		case t.eras[e].from-era.to > settleLimit:
 			return true
+		case p.solo:
+			return false
 		case p.size > 1 || era.turmoil:
 			return !era.turmoil && p.island == era.places[island].island
 		}

@@ -14,6 +14,7 @@ import "time"
 // Run is the whole record of a drill or a simulation.
 type Run struct {
 	Nodes   []string // node IDs, by index
+	Solo    []bool   // by node; optional. Such a keeper goes on alone
 	Keys    []Key
 	KeyName func(key uint32) string // for messages; optional
 

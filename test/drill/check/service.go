@@ -43,10 +43,22 @@ func extend(spans []Span, s Span, join bool) []Span {
 	return append(spans, s)
 }
 
+// aloneSpans has, of a solo node's time alone, only that before its split is real. A brief meeting may go unnoticed.
 func (a *audit) aloneSpans(node int) (spans []Span) {
+	metAt, leftAt := always, always
 	for _, era := range a.eras {
-		if !era.turmoil && era.places[node].size < 2 {
+		p := era.places[node]
+		if p.size < 2 || era.turmoil {
+			metAt = era.to
+		}
+		switch {
+		case era.to-metAt >= staleLimit:
+			leftAt = era.to
+		case p.size > 1, era.turmoil:
+		case !p.solo:
 			spans = extend(spans, Span{era.from, era.to}, true)
+		case era.from < leftAt+staleLimit:
+			spans = extend(spans, Span{era.from, min(era.to, leftAt+staleLimit)}, true)
 		}
 	}
 	return spans
@@ -78,7 +90,7 @@ func (a *audit) ableSpans(node int) (spans []Span) {
 		if p.started {
 			caughtUp = a.caughtUp(node, e)
 		}
-		if from := max(era.from, caughtUp); !era.turmoil && p.size >= 2 && from < era.to {
+		if from := max(era.from, caughtUp); !era.turmoil && (p.size >= 2 || p.solo && p.keeps && p.life == 0) && from < era.to {
 			spans = extend(spans, Span{from, era.to}, !a.struckAgain(node, e))
 		}
 	}

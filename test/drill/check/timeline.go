@@ -61,6 +61,7 @@ type place struct {
 	aloneUntil time.Duration // when it last ran with no other node
 	upAt       time.Duration // by when its process had loaded its disk
 
+	solo       bool          // it is alone, and may go on so: it has not lost its disk since it last had company
 	paused     bool          // not running, but packets may be waiting for it
 	started    bool          // its process starts as this era begins
 	life       int32         // how many disks it has lost
@@ -88,6 +89,7 @@ func newTimeline(run *Run, limits Limits, gated [][]Span) (*timeline, error) {
 		t.noteStart(s)
 		t.starts[s.Node] = append(t.starts[s.Node], s.At)
 	}
+	t.noteSolos(run)
 	for e := range t.eras {
 		t.traceIslands(e)
 	}
@@ -212,6 +214,19 @@ func (t *timeline) noteStart(s Start) {
 	}
 	for k := e; s.DiskLost && k < len(t.eras); k++ {
 		t.eras[k].places[s.Node].life++
+	}
+}
+
+func (t *timeline) noteSolos(run *Run) {
+	for n, solo := range run.Solo {
+		var knownLife int32 // that of the last disk which others have seen
+		for e := 0; solo && e < len(t.eras); e++ {
+			p := &t.eras[e].places[n]
+			if p.size > 1 || t.eras[e].turmoil {
+				knownLife = p.life
+			}
+			p.solo = p.size == 1 && p.life == knownLife
+		}
 	}
 }
 

@@ -122,7 +122,7 @@ func (l *Layout) Script(chosen []int, found bool) string {
 			addrs = append(addrs, l.address(Host(nodes[seed]), seed, meshPort))
 		}
 		// As a variable, which an earlier release ignores.
-		fmt.Fprintf(&script, "env ATOLL_BEACONS=false %s >>%s 2>&1 &\n", quote(l.Binary, "serve", "--dir", n.Dir, "--id", n.ID, "--site", n.Site,
+		fmt.Fprintf(&script, "env ATOLL_BEACONS=false ATOLL_SOLO=%t %s >>%s 2>&1 &\n", specs[i].Solo, quote(l.Binary, "serve", "--dir", n.Dir, "--id", n.ID, "--site", n.Site,
 			"--ram-gib", strconv.Itoa(n.RAMGiB), "--role", l.Role, "--listen", l.address(l.Bind, i, meshPort),
 			"--advertise", l.address(Host(n), i, meshPort), "--seed", strings.Join(addrs, ","),
 			"--resp", l.address(l.Bind, i, respPort), "--http", l.address(l.Bind, i, httpPort),

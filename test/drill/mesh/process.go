@@ -111,6 +111,9 @@ func (m *Mesh) launchLocked(node int) error {
 		"--ram-gib", strconv.Itoa(n.RAMGiB), "--listen", loopback(m.ports[node].Mesh).String(),
 		"--advertise", joinAddresses(m.advertised(node)), "--seed", joinAddresses(m.seeds(node)),
 		"--role", cmp.Or(m.opts.Role, "auto"), "--resp", n.RESP, "--http", n.HTTP, "--clock-offset-file", m.path(n.ID, clockFile))
+	if m.specs[node].Solo {
+		cmd.Args = append(cmd.Args, "--solo")
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := m.launcher.start(cmd, m.turn(node)); err != nil {
 		return fmt.Errorf("start %s: %w", n.ID, err)

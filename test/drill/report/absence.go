@@ -29,7 +29,7 @@ func (f *Facts) Absences() Absences {
 			sizes[island]++
 		}
 		for node, island := range change.Islands {
-			if island < 0 || sizes[island] == 1 {
+			if island < 0 || sizes[island] == 1 && !f.goesSolo(node, change.At) {
 				spans[node] = append(spans[node], f.widen(change.At, until))
 			}
 		}
@@ -49,6 +49,12 @@ func (f *Facts) Absences() Absences {
 		spans[start.Node] = append(spans[start.Node], f.widen(start.At, until))
 	}
 	return spans
+}
+
+// goesSolo reports whether a node is a solo keeper that has kept its disk.
+func (f *Facts) goesSolo(node int, at time.Duration) bool {
+	lost := slices.ContainsFunc(f.Starts, func(s check.Start) bool { return s.Node == node && s.DiskLost })
+	return f.Scenario.Nodes()[node].Solo && !lost && overlaps(f.Keepers()[node], at, at)
 }
 
 func (f *Facts) widen(from, to time.Duration) check.Span {

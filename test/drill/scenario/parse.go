@@ -120,12 +120,13 @@ func readMedium(o object) Medium {
 }
 
 func (s *Scenario) addSite(v value) {
-	o := v.object("a site").only("name", "nodes", "ram_gib", "lan")
+	o := v.object("a site").only("name", "nodes", "ram_gib", "lan", "solo")
 	name := o.required("name")
 	site := Site{Name: name.identifier(), Nodes: o.required("nodes").integer(1, maxNodes)}
 	for _, ram := range o.required("ram_gib").list(1, maxNodes) {
 		site.RAMGiB = append(site.RAMGiB, ram.integer(1, 1<<20))
 	}
+	site.Solo = fieldOr(o, "solo", false, value.boolean)
 	site.LAN = readMedium(o.required("lan").object("a lan").only(mediumFields...))
 	if slices.Contains([]string{Rest, None, Host, Standby, Last}, site.Name) {
 		name.failf("a site cannot be called %q: events give that word another meaning", site.Name)

@@ -26,6 +26,7 @@ type Site struct {
 	Nodes  int
 	RAMGiB []int // by node index; the last repeats
 	LAN    Medium
+	Solo   bool // a keeper of it that is alone goes on
 }
 
 // Medium is how a LAN or a link treats packets.
@@ -88,6 +89,7 @@ type Node struct {
 	ID     string
 	Site   int // index into Sites
 	RAMGiB int
+	Solo   bool
 }
 
 // CompareRank orders nodes as the election does: the greater one leads.
@@ -101,7 +103,7 @@ func (s *Scenario) Nodes() []Node {
 	for i, site := range s.Sites {
 		for n := range site.Nodes {
 			ram := site.RAMGiB[min(n, len(site.RAMGiB)-1)]
-			nodes = append(nodes, Node{ID: NodeID(site.Name, n), Site: i, RAMGiB: ram})
+			nodes = append(nodes, Node{ID: NodeID(site.Name, n), Site: i, RAMGiB: ram, Solo: site.Solo})
 		}
 	}
 	return nodes

@@ -46,7 +46,7 @@ func TestParseReadsEveryField(t *testing.T) {
 	lan, ends := Medium{RTT: 4 * ms, Jitter: 2 * ms, Loss: 0.02, Mbit: 300}, [2]string{"hq", "north"}
 	want := &Scenario{
 		Name: "example", Seed: 7, Duration: 120 * s,
-		Sites: []Site{{"hq", 11, []int{64, 32, 64}, lan}, {"north", 4, []int{8}, lan}},
+		Sites: []Site{{"hq", 11, []int{64, 32, 64}, lan, false}, {"north", 4, []int{8}, lan, false}},
 		Links: []Link{
 			{"radio", ends, [2]string{}, "radio", Medium{RTT: 20 * ms, Jitter: 5 * ms, Loss: 0.02, Burst: 3, Mbit: 50}, true},
 			{"tunnel", ends, [2]string{"hq-7", "north-3"}, "tunnel", Medium{RTT: 3 * ms / 2, Mbit: 0.5, MTU: 1400}, false},

@@ -102,6 +102,9 @@ func (f *fleet) trucks(count int) {
 	for i, inChain := 0, 0; i < count; i++ {
 		t := &truck{name: fmt.Sprintf("t%03d", i+1)}
 		f.site(t.name, pick(&f.generator, 2, 2, 2, 2, 3), 40, 4, 2)
+		if site := &f.s.Sites[len(f.s.Sites)-1]; i%5 == 4 && i != hostsOn {
+			site.Nodes, site.RAMGiB, site.Solo = 1, site.RAMGiB[:1], true
+		}
 		if inChain++; i > 0 && inChain <= 3 && i != hostsOn && f.oneIn(3) {
 			t.behind = f.all[i-1].name
 		} else {

@@ -14,7 +14,7 @@ func (s *Scenario) YAML() []byte {
 	fmt.Fprintf(&b, "name: %s\nseed: %d\nduration: %s\n", format(s.Name), s.Seed, format(s.Duration))
 	writeList(&b, "", "sites", s.Sites, func(site Site) fields {
 		return fields{}.add("name", site.Name).add("nodes", site.Nodes).add("ram_gib", site.RAMGiB).
-			add("lan", fields{}.addMedium(site.LAN))
+			add("lan", fields{}.addMedium(site.LAN)).addIf(site.Solo, "solo", true)
 	})
 	writeList(&b, "", "links", s.Links, func(l Link) fields {
 		return fields{}.add("name", l.Name).add("between", l.Between[:]).addIf(l.Ends[0] != "", "ends", l.Ends[:]).add("kind", l.Kind).

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/test/drill/scenario"
+)
+
+const yardAndTruck = `
+name: truck
+seed: 1
+duration: 1s
+sites:
+  - {name: yard, nodes: 3, ram_gib: [32, 16, 4], lan: {rtt: 3ms, jitter: 2ms, loss: 0.02, mbit: 200}}
+  - {name: truck, nodes: 1, ram_gib: [8], solo: true, lan: {rtt: 1ms, mbit: 100}}
+links:
+  - {name: radio, between: [yard, truck], kind: radio, rtt: 20ms, jitter: 4ms, loss: 0.02, burst: 2, mbit: 8}
+`
+
+// In these the truck is an ordinary keeper, the host, and the standby of the only other node.
+var soloMeshes = map[string]string{
+	"keeper":  yardAndTruck,
+	"host":    strings.Replace(yardAndTruck, "[8]", "[64]", 1),
+	"standby": strings.Replace(yardAndTruck, "nodes: 3, ram_gib: [32, 16, 4]", "nodes: 1, ram_gib: [32], solo: true", 1),
+}
+
+func onSoloMeshes(t *testing.T, o Options, script func(b bench, truck *Machine)) {
+	for name, mesh := range soloMeshes {
+		t.Run(name, func(t *testing.T) { onSeeds(t, mesh, o, func(b bench) { script(b, b.Machine("truck-0")) }) })
+	}
+}
+
+func (b bench) driveOff() { b.Do("{do: split, sides: [[truck], [rest]]}") }
+
+func (b bench) expectUnshared(m *Machine, want uint64) {
+	if got := m.Node.Status().Unshared; got != want {
+		b.t.Fatalf("%s counts %d writes that only it has, want %d", m.ID, got, want)
+	}
+}
+
+func TestATruckWorksAloneThroughPowerCutsAndThenMerges(t *testing.T) {
+	onSoloMeshes(t, idle(), func(b bench, truck *Machine) {
+		b.set("yard-0", "both", "before")
+		b.Run(time.Second)
+		b.driveOff()
+		left := b.now
+		if b.set(truck.ID, "both", "truck"); b.now-left > 4*time.Second {
+			b.t.Errorf("its first write took %v", b.now-left)
+		}
+		for i := range uint64(3) {
+			b.set(truck.ID, "report:"+strconv.FormatUint(i, 10), "v")
+			b.Kill(truck, true)
+			b.Start(truck, scenario.DiskKept)
+			if !b.RunUntil(4*time.Second, truck.Fresh) || !slices.Equal(b.values(truck, "both"), []string{"truck"}) {
+				b.t.Fatalf("after a power cut it gives %q:%s", b.values(truck, "both"), b.Describe())
+			}
+			b.expectUnshared(truck, i+2)
+		}
+		b.set("yard-0", "both", "yard")
+		b.Do("{do: heal}")
+		b.awaitValues("both", "yard", "truck")
+		b.awaitValues("report:2", "v")
+		b.Run(2 * time.Second)
+		b.expectUnshared(truck, 0)
+	})
+}
+
+func TestATruckMakesNoHostInAShortBreak(t *testing.T) {
+	onSoloMeshes(t, idle(), func(b bench, truck *Machine) {
+		for _, length := range []time.Duration{600 * ms, 1200 * ms, 1900 * ms} {
+			b.driveOff()
+			b.After(length, func() { b.Do("{do: heal}") })
+			if b.RunUntil(8*time.Second, func() bool { return truck.Node.Status().Standby == truck.ID && truck.Node.Status().Host == truck.ID }) {
+				b.t.Fatalf("it went on alone in a break of %v", length)
+			}
+		}
+	})
+}
+
+func TestATruckNeverServesFromALostDisk(t *testing.T) {
+	for _, disk := range []scenario.Disk{scenario.DiskEmpty, scenario.DiskOld} {
+		t.Run(string(disk), func(t *testing.T) {
+			onSeeds(t, yardAndTruck, idle(), func(b bench) {
+				truck := b.Machine("truck-0")
+				b.showBirths(truck)
+				truck.oldDisk = truck.Disk.Clone()
+				b.set(truck.ID, "k", "v")
+				b.Kill(truck, true)
+				b.driveOff()
+				b.Start(truck, disk)
+				if b.RunUntil(10*time.Second, truck.Fresh) || b.try(truck.ID, record.Op{Key: []byte("k"), Value: []byte("w")}).Fate == order.Saved {
+					b.t.Fatalf("it serves from a disk that is %s", disk)
+				}
+				b.Do("{do: heal}")
+				b.awaitValues("k", "v")
+				b.Run(3 * time.Second)
+				b.driveOff()
+				b.set(truck.ID, "k", "caught up")
+				b.Mend()
+			})
+		})
+	}
+}
+
+func TestATrucksTripsShareOneOrigin(t *testing.T) {
+	onSeeds(t, yardAndTruck, idle(), func(b bench) {
+		truck, origins := b.Machine("truck-0"), 0
+		for trip := range 5 {
+			b.driveOff()
+			b.set(truck.ID, "trip", strconv.Itoa(trip))
+			b.Do("{do: heal}")
+			b.awaitValues("trip", strconv.Itoa(trip))
+			if b.Run(3 * time.Second); trip == 0 {
+				origins = len(truck.Node.Held())
+			}
+		}
+		if got := len(truck.Node.Held()); got != origins {
+			b.t.Errorf("%d origins after five trips, and %d after one", got, origins)
+		}
+	})
+}
+
+func TestSoloChaos(t *testing.T) {
+	withSolos := func(r *rand.Rand, sc *scenario.Scenario, _ *Options) {
+		sure := r.IntN(len(sc.Sites))
+		for i := range sc.Sites {
+			sc.Sites[i].Solo = i == sure || r.IntN(2) == 0
+		}
+	}
+	strands := func(s *storm) []func() { return append(s.strains(), s.isolate, s.isolate, s.isolate) }
+	sweep(t, max(1, *seedCount/2), strands, withSolos)
+}

@@ -36,7 +36,7 @@ func kindOf(msg []byte) string {
 		kind = msg[2]
 	}
 	switch kind {
-	case wire.KindAsk, wire.KindEarlyAsk, wire.KindProof:
+	case wire.KindAsk, wire.KindEarlyAsk, wire.KindWish, wire.KindProof:
 		return "proofs"
 	case wire.KindReport, wire.KindEnlist, wire.KindDecline, wire.KindBaton:
 		return "elections"

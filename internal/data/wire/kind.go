@@ -94,4 +94,6 @@ const (
 
 	KindDeposit // package member
 	KindDeposited
+
+	KindWish // package fresh
 )

@@ -12,6 +12,7 @@ import (
 type Proof struct {
 	Epoch    epoch.Tag
 	Serial   uint64        // rises within an epoch, from 1
+	Extra    uint64        // counts those since the regular one of that Serial; see wishes.go
 	AsOf     time.Duration // on this node's boot clock; the true moment was no earlier
 	Holds    frontier.Frontier
 	Mirrored bool // the standby has all of Holds too
@@ -31,11 +32,22 @@ func (p Proof) encode() []byte {
 	b := wire.AppendInt(wire.AppendUint(p.Epoch.Message(wire.KindProof), p.Serial), int64(p.AsOf))
 	b = p.MeshTime.Append(wire.AppendBool(p.Holds.Append(b), p.Mirrored))
 	b = p.Owed.Append(p.Waived.Append(wire.AppendBool(wire.AppendBool(wire.AppendInt(b, int64(p.Silence)), p.Sure), p.Split)))
-	return wire.AppendBool(p.Skipped.Append(b), p.Losers)
+	if b = wire.AppendBool(p.Skipped.Append(b), p.Losers); p.Extra > 0 {
+		b = wire.AppendUint(b, p.Extra)
+	}
+	return b
+}
+
+// follows compares two proofs of one epoch.
+func (p Proof) follows(last Proof) bool {
+	return p.Serial > last.Serial || p.Serial == last.Serial && p.Extra > last.Extra
 }
 
 func readProof(r *wire.Reader) (Proof, error) {
-	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Bool(), ReadReading(r),
+	p := Proof{epoch.ReadTag(r), r.Uint(), 0, time.Duration(r.Int()), frontier.Read(r), r.Bool(), ReadReading(r),
 		time.Duration(r.Int()), r.Bool(), r.Bool(), frontier.Read(r), frontier.Read(r), frontier.Read(r), r.Bool()}
+	if r.Len() > 0 {
+		p.Extra = r.Uint()
+	}
 	return p, r.Done()
 }

@@ -43,6 +43,7 @@ type Relay struct {
 	latest Proof
 	silence
 	losers
+	wishes
 }
 
 // An asker sent its clock reading. It was read before it arrived here, so the
@@ -55,6 +56,7 @@ type asker struct {
 	vouched time.Duration // see silence
 	losers  losersWord
 	early   bool // it has told only its clock
+	wish    wish
 }
 
 // NewRelay returns a Relay with no parent.
@@ -118,6 +120,7 @@ func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
 		y.vouched[peer] = a.vouched
 	}
 	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 {
+		a.wish = y.askers[i].wish
 		y.askers[i] = a
 		return nil
 	}
@@ -132,7 +135,7 @@ func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
 func (y *Relay) OnProof(now time.Duration, peer string, r *wire.Reader) (p Proof, news bool, err error) {
 	p, err = readProof(r)
 	p.AsOf = min(p.AsOf, now)
-	return p, err == nil && peer == y.parent && (p.Epoch != y.latest.Epoch || p.Serial > y.latest.Serial), err
+	return p, err == nil && peer == y.parent && (p.Epoch != y.latest.Epoch || p.follows(y.latest)), err
 }
 
 // Latest is the last proof that was spread.
@@ -148,8 +151,11 @@ func (y *Relay) Spread(now time.Duration, p Proof) {
 		by = now + proofLinger
 	}
 	y.latest = p
-	for _, a := range y.askers {
-		if by == 0 || p.Serial%sparingShare == 0 || !y.links.Spares(a.peer) {
+	for i, a := range y.askers {
+		if a.wish.metBy(p) {
+			y.send(a, 0)
+			y.askers[i].wish = wish{}
+		} else if by == 0 || p.Extra == 0 && (p.Serial%sparingShare == 0 || !y.links.Spares(a.peer)) {
 			y.send(a, by)
 		}
 	}
@@ -158,7 +164,9 @@ func (y *Relay) Spread(now time.Duration, p Proof) {
 func (y *Relay) send(a asker, by time.Duration) {
 	if y.links.Queued(a.peer, link.Control) < maxQueuedBytes {
 		p := y.latest
-		p.AsOf += a.ahead
+		if p.AsOf += a.ahead; a.wish.metBy(y.latest) {
+			p.AsOf = max(p.AsOf, a.wish.sentAt)
+		}
 		y.links.SendBy(a.peer, link.Control, p.encode(), by)
 	}
 }

@@ -69,6 +69,9 @@ func (h *hop) receive(from string, msg []byte) error {
 	if msg[0] == wire.KindEarlyAsk {
 		return h.OnEarlyAsk(h.clock(), from, r)
 	}
+	if msg[0] == wire.KindWish {
+		return h.OnWish(h.clock(), from, r)
+	}
 	p, news, err := h.OnProof(h.clock(), from, r)
 	if news {
 		h.got = append(h.got, p)
@@ -157,5 +160,32 @@ func TestACutMessageIsRefused(t *testing.T) {
 		if relay.receive("host", msg) == nil || len(relay.got) > 0 {
 			t.Errorf("%x was accepted", msg)
 		}
+	}
+}
+
+func TestAnExtraProofGoesOnlyToThoseWhoWishedBeforeIt(t *testing.T) {
+	c, host, relay, leaf := newChain(t)
+	c.run(time.Second)
+	host.Spread(host.clock(), Proof{Epoch: 7, Serial: 1, AsOf: host.clock()})
+	c.run(2 * hopTime)
+
+	wished := leaf.clock()
+	leaf.Want(wished)
+	leaf.Wish(leaf.clock())
+	leaf.Want(wished + 1)
+	if leaf.Wish(leaf.clock() + 1); len(c.later) != 1 {
+		t.Fatalf("%d wishes are on their way", len(c.later))
+	}
+	c.run(hopTime)
+	relay.Wish(relay.clock())
+	host.Spread(host.clock(), Proof{Epoch: 7, Serial: 1, Extra: 1, AsOf: host.clock()})
+	if c.run(hopTime); !host.Wish(host.clock()) || len(relay.got) != 1 {
+		t.Fatalf("the host has no wish, or the relay got %+v", relay.got)
+	}
+	made := leaf.clock()
+	host.Spread(host.clock(), Proof{Epoch: 7, Serial: 1, Extra: 2, AsOf: host.clock()})
+	host.Spread(host.clock(), Proof{Epoch: 7, Serial: 1, Extra: 3, AsOf: host.clock()})
+	if c.run(3 * hopTime); len(leaf.got) != 2 || leaf.got[1].Extra != 2 || leaf.got[1].AsOf < wished || leaf.got[1].AsOf > made {
+		t.Errorf("the leaf wished at %v, and got %+v", wished, leaf.got)
 	}
 }

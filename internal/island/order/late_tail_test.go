@@ -47,7 +47,7 @@ func newOffice(t testing.TB, number uint64, parents ...epoch.Parent) *office {
 	f.tail = open(nil)
 	f.host = NewHost(HostConfig{Opening: o, Links: f, Replica: own, Clock: func(time.Duration) record.Clock { return record.Clock{Now: 1} }, MeshTime: func(time.Duration) int64 { return 1 },
 		Foreign:   func(time.Duration) frontier.Frontier { return nil },
-		Confirmed: func(_, _ time.Duration, _ frontier.Frontier) {}})
+		Confirmed: func(_, _ time.Duration, _ frontier.Frontier, _ bool) {}})
 	f.standby = NewStandby(o, f, f.tail)
 	f.requester = NewRequester(RequesterConfig{Replica: own, Rand: rand.New(rand.NewPCG(number, 0)),
 		SendUp: func(_ time.Duration, msg []byte) { f.deliver("host", msg) }})

@@ -20,7 +20,9 @@ type arrival struct {
 
 // CatchUp calls done once reads will show all that the island had saved at a time, or be refused. That is so within MaxAge.
 func (f *Front) CatchUp(at time.Duration, done func()) {
-	f.arrived = append(f.arrived, arrival{at, done})
+	if f.arrived = append(f.arrived, arrival{at, done}); f.Want != nil {
+		f.Want(at)
+	}
 }
 
 // asOf is the time up to which the source is known to have every saved write, for the reads that it serves.

@@ -48,6 +48,7 @@ type Config struct {
 	Clock     func(now time.Duration) record.Clock             // for deadlines
 	Way       func() int64                                     // by about how many milliseconds that trails the host's
 	Trails    func(now time.Duration) bool                     // the node is too far behind its host to read, with no fault whose end it could wait for
+	Want      func(asOf time.Duration)                         // asks for a proof. It may be nil
 	Answer    func(ticket, seq uint64) ([]record.Result, bool) // from the feed
 	Recent    iter.Seq[record.Batch]                           // likewise
 	Paused    func(peer string) bool                           // likewise

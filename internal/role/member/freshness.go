@@ -1,6 +1,7 @@
 package member
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/health"
+	"atoll/internal/island/order"
 	"atoll/internal/mesh/view"
 )
 
@@ -69,15 +71,27 @@ func (n *Node) readsWaitFor() frontier.Frontier {
 }
 
 // prover makes a proof each time that the standby confirms the epoch which this node hosts.
-func (n *Node) prover(o *epoch.Opening) func(now, asOf time.Duration, standbyHolds frontier.Frontier) {
-	var serial uint64
-	return func(now, asOf time.Duration, standbyHolds frontier.Frontier) {
-		serial++
+func (n *Node) prover(o *epoch.Opening) func(now, asOf time.Duration, standbyHolds frontier.Frontier, wished bool) {
+	var serial, extra uint64
+	return func(now, asOf time.Duration, standbyHolds frontier.Frontier, wished bool) {
+		if extra++; !wished || serial == 0 {
+			serial, extra = serial+1, 0
+		}
 		holds := n.replica.Held()
-		p := fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds, Silence: max(0, n.relay.Silence(now)-(now-asOf)),
+		p := fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, Extra: extra, AsOf: asOf, Holds: holds, Silence: max(0, n.relay.Silence(now)-(now-asOf)),
 			Mirrored: !o.Solo() && standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Read(now), Skipped: n.duty.Skipped(), Losers: n.relay.LosersBelow(now)}
 		n.tookProof(now, n.barrier.Vouch(now, p))
 	}
+}
+
+// stepWishes asks for a proof ahead of its time, if a new connection waits for one.
+func (n *Node) stepWishes(now time.Duration) (next time.Duration) {
+	own := n.relay.Wish(now)
+	if h, hosts := n.duty.(*order.Host); own && hosts {
+		h.ConfirmSoon()
+		return now // a solo host has the proof by the end of this pass
+	}
+	return math.MaxInt64
 }
 
 func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {

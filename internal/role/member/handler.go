@@ -96,6 +96,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.front.OnPackedResults(now, peer, n.reader.Reset(msg[1:]))
 	case wire.KindPackedJobs:
 		return n.onJobs(now, peer, n.reader.Reset(msg[1:]), (*cache.Desk).OnPackedJobs)
+	case wire.KindWish:
+		return n.relay.OnWish(now, peer, n.reader.Reset(msg[1:]))
 	case wire.KindPubSub:
 		return n.broker.Message(now, peer, msg)
 	}

@@ -42,6 +42,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepOffsite(now)
 	n.sentTo = n.sourceAt(now)
 	next = n.front.Step(now, n.sentTo, n.hopeless.Load())
+	next = min(next, n.stepWishes(now))
 	next = min(next, n.stepExpiry(now), n.stepTidying(now), n.stepLives(now), n.stepTending(now), n.stepDroppedClock(now), n.stepReordering(now))
 	next = min(next, n.stepReclaim(now), n.stepWrites(now))
 	next = min(next, n.stepStock(now), n.stepRetries(now))

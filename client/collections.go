@@ -87,7 +87,7 @@ type Member struct{ Name, Value string }
 
 var scanOf = map[string]string{"hash": "HSCAN", "set": "SSCAN", "zset": "ZSCAN"}
 
-// MembersPage is [Client.ScanPage] for the members of a key. kind is its [Entry.Type]. For a stream, use [Client.Entries].
+// MembersPage is [Client.ScanPage] for the members of a key. kind is its [Entry.Type]. For a stream or a list, use [Client.Entries] or [Client.Items].
 func (c *Client) MembersPage(ctx context.Context, key, kind, cursor string, count int) (members []Member, next string, err error) {
 	texts, next, err := parsePage(c.Do(ctx, scanOf[kind], key, portable(cursor), "COUNT", count))
 	if kind != "set" {

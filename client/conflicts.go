@@ -18,7 +18,7 @@ type Conflict struct {
 	Version string
 	Time    time.Time // when it was written, by the mesh's clock
 	Node    string    // where it was written
-	// Type is hash, set, zset or stream if the write was to one Member of the key. Value is then a field's, or a score.
+	// Type is hash, set, zset, list or stream if the write was to one Member of the key. Value is then a field's, an item or a score.
 	Type, Member string
 }
 

@@ -46,7 +46,7 @@ type Entry struct {
 	Version   string    // sorts in the order in which the key may move
 	Conflicts int       // values that lost a merge, or -1 if no node in reach has the history; see [Client.Conflicts]
 	ExpiresAt time.Time // by the node's wall clock; zero if the value has no deadline
-	Type      string    // hash, set, zset or stream, which have no Value; empty for any other key
+	Type      string    // hash, set, zset, list or stream, which have no Value; empty for any other key
 }
 
 // Inspect returns a key's value with its version. A missing key is no error.

@@ -13,7 +13,7 @@ import (
 	"atoll/test/drill/meshtest"
 )
 
-// In these shapes h, s, z, l and g are keys that mostly hold a hash, a set, a sorted set, one of equal scores, and positions. k is any of those.
+// In these shapes h, s, z, q, l and g are keys that mostly hold a hash, a set, a sorted set, a list, a sorted set of equal scores, and positions. k is any of those.
 var (
 	keyShapes = []string{"DEL k", "TYPE k", "EXISTS k k", "RENAME k k", "RENAMENX k k", "COPY k k", "COPY k k REPLACE", "EXPIRE k 100000", "EXPIRE k 0", "PERSIST k", "TTL k",
 		"SET k v", "SET k v NX", "SET k v GET", "SET k v IFEQ v", "SET k v KEEPTTL", "GET k", "MGET k k", "INCR k", "APPEND k v", "STRLEN k", "GETRANGE k 0 1", "GETDEL k", "GETEX k",
@@ -41,8 +41,8 @@ var (
 func shaped(r *rand.Rand, prefix, shape string) []string {
 	args := strings.Fields(shape)
 	for i, arg := range args {
-		switch anyKey := pick(r, "h", "s", "z"); arg {
-		case "h", "s", "z":
+		switch anyKey := pick(r, "h", "s", "z", "q"); arg {
+		case "h", "s", "z", "q":
 			args[i] = prefix + pick(r, arg, arg, arg, arg, arg, arg, arg, anyKey) + pick(r, "1", "2")
 		case "k":
 			args[i] = prefix + anyKey + pick(r, "1", "2")
@@ -66,6 +66,10 @@ func shaped(r *rand.Rand, prefix, shape string) []string {
 			args[i] = pick(r, "0", "100", "100", "x")
 		case "o":
 			args[i] = pick(r, "NX", "XX", "GT", "LT", "CH", "INCR")
+		case "e":
+			args[i] = pick(r, "LEFT", "RIGHT", "left", "right", pick(r, "LEFT", "UP"))
+		case "j": // Valkey reads it only once it has found a list
+			args[i] = pick(r, "0", "-1", fmt.Sprint(r.IntN(12)-6), "1000")
 		case "r":
 			args[i] = pick(r, "REV", "WITHSCORES")
 		case "a":
@@ -161,7 +165,7 @@ func (w *wire) lastReply(commands [][]string) (head string, items []string) {
 
 func TestRandomTransactionsOnCollectionsGetValkeysReplies(t *testing.T) {
 	compareOnEach(t, func(t *testing.T, connect func() pair, prefix string) {
-		both, shapes := connect(), slices.Concat(keyShapes, hashShapes, setShapes, sortedShapes, geoShapes)
+		both, shapes := connect(), slices.Concat(keyShapes, hashShapes, setShapes, sortedShapes, geoShapes, listShapes, blockingShapes)
 		for seed := range *seeds {
 			r := rand.New(rand.NewPCG(seed, 0))
 			for range 150 {
@@ -191,7 +195,8 @@ func TestNotificationsOfCollectionsAreValkeysBytes(t *testing.T) {
 		writer, listener := connect(), connect()
 		listener.agree(words("SUBSCRIBE __keyspace@0__:~k", prefix))
 		for _, step := range [][2]string{{"HSET ~k a 1 b 2", "hset"}, {"HINCRBY ~k a 1", "hincrby"}, {"HDEL ~k a", "hdel"}, {"EXPIRE ~k 100", "expire"}, {"DEL ~k", "del"},
-			{"SADD ~k a b", "sadd"}, {"SREM ~k a", "srem"}, {"DEL ~k", "del"}, {"ZADD ~k 1 a 2 b", "zadd"}, {"ZINCRBY ~k 1 a", "zincr"}, {"ZREM ~k a", "zrem"}} {
+			{"SADD ~k a b", "sadd"}, {"SREM ~k a", "srem"}, {"DEL ~k", "del"}, {"ZADD ~k 1 a 2 b", "zadd"}, {"ZINCRBY ~k 1 a", "zincr"}, {"ZREM ~k a", "zrem"}, {"DEL ~k", "del"},
+			{"RPUSH ~k a b c d e", "rpush"}, {"LPUSH ~k f", "lpush"}, {"LPOP ~k", "lpop"}, {"BRPOP ~k 0", "rpop"}, {"LSET ~k 0 g", "lset"}, {"LINSERT ~k AFTER g h", "linsert"}, {"LREM ~k 0 h", "lrem"}, {"LTRIM ~k 0 1", "ltrim"}} {
 			writer.agree(words(step[0], prefix))
 			end := "\n" + step[1] + "\r\n"
 			expect(t, step[0], listener.atoll.readThrough(end), listener.valkey.readThrough(end))

@@ -96,7 +96,7 @@ var oddArguments = append(strings.Fields(`inf -inf +inf nan 1e308 -1e308 1e-320 
 
 // These change their connection, or may never be answered.
 var needOwnConnection = strings.Fields(`SUBSCRIBE PSUBSCRIBE SSUBSCRIBE UNSUBSCRIBE PUNSUBSCRIBE SUNSUBSCRIBE MULTI EXEC DISCARD WATCH HELLO AUTH RESET QUIT
-	CLIENT ATOLL.WATCH ATOLL.SESSION ATOLL.CARRYOUT ATOLL.CARRYIN BLOCK`)
+	CLIENT ATOLL.WATCH ATOLL.SESSION ATOLL.CARRYOUT ATOLL.CARRYIN BLOCK BLPOP BRPOP BLMPOP BLMOVE BRPOPLPUSH BZPOPMIN BZPOPMAX BZMPOP`)
 
 func examples(t *testing.T) (lines []string) {
 	text, err := os.ReadFile("testdata/examples.txt")
@@ -151,7 +151,7 @@ func (a *app) fuzz(r *rand.Rand, prefix string, lines []string) {
 		case form == 5:
 			a.do(recent...)
 		case form == 2:
-			keys := words("~s ~n ~h ~e ~z ~g ~x ~b ~d", prefix)
+			keys := words("~s ~n ~h ~e ~z ~g ~x ~q ~b ~d", prefix)
 			a.do(slices.Concat([]string{"EVAL", "return {redis.pcall(unpack(ARGV))}", fmt.Sprint(len(keys))}, keys, command))
 		default:
 			a.do(command)
@@ -161,7 +161,7 @@ func (a *app) fuzz(r *rand.Rand, prefix string, lines []string) {
 
 // makeKeys gives each key of the examples its type again, and returns what puts real values in them.
 func (a *app) makeKeys(prefix string) *strings.Replacer {
-	a.do(sentences("DEL ~n ~h ~e ~z ~g ~x; MSET ~s text ~n 5; HSET ~h a 1 b 2; SADD ~e a b c; ZADD ~z 1 a 2 b 3 c; GEOADD ~g 13.3 38.1 a 15 37.5 b; "+
+	a.do(sentences("DEL ~n ~h ~e ~z ~g ~x ~q; RPUSH ~q a b c a; MSET ~s text ~n 5; HSET ~h a 1 b 2; SADD ~e a b c; ZADD ~z 1 a 2 b 3 c; GEOADD ~g 13.3 38.1 a 15 37.5 b; "+
 		"XGROUP CREATE ~x g 0 MKSTREAM; ATOLL.STOCK ~b base 5", prefix)...)
 	entry, _ := redis.String(a.do(words("XADD ~x * f v", prefix)), nil)
 	a.do(words("XREADGROUP GROUP g c STREAMS ~x >", prefix))

@@ -17,7 +17,7 @@ func startValkey(t *testing.T) (addr string) {
 	program := installed(t, "valkey-server")
 	addr = meshtest.FreeAddr(t)
 	cmd := command(t, program, "--bind", "127.0.0.1", "--port", portOf(addr), "--dir", t.TempDir(),
-		"--save", "", "--databases", "1", "--notify-keyspace-events", "K$gxhszt")
+		"--save", "", "--databases", "1", "--hz", "500", "--notify-keyspace-events", "K$gxhsztl")
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // killed as the test ends
 	meshtest.Await(t, "Valkey to listen", func() bool {

@@ -35,6 +35,7 @@ func TestCollectionsComeBackFromABackupAndFromExports(t *testing.T) {
 		}
 		do([]any{"HSET", p + "h", "", "", "An Apostrophe", "'1", "\xff =+", "=\xfe", "lead", "Ana"}, []any{"ATOLL.LOAD", p + "h", "hash", "REPLACE", 0, "lead", "Bo"},
 			[]any{"SADD", p + "s", "a", "b"}, []any{"EXPIRE", p + "s", 5000}, []any{"ZADD", p + "z", "-inf", "a", 0.1, "b", 1e300, "c"}, []any{"SET", p + "text", "\xff\x00\x01"})
+		do([]any{"RPUSH", p + "q", "a", "", "=\xfe", "a"}, []any{"LPUSH", p + "q", "b"}, []any{"LINSERT", p + "q", "AFTER", "a", "c"})
 		export := func(prefix string, format sheet.Format, progress func(int)) string {
 			var file strings.Builder
 			_, err := bulk.Export(ctx, c, prefix, "", sheet.NewWriter(&file, format), progress)
@@ -42,7 +43,7 @@ func TestCollectionsComeBackFromABackupAndFromExports(t *testing.T) {
 			return file.String()
 		}
 		want := export(p, sheet.JSONL, quiet)
-		if strings.Count(want, "\n") != 5010 || strings.Count(want, "atoll_expires") != 2 {
+		if strings.Count(want, "\n") != 5016 || strings.Count(want, "atoll_expires") != 2 {
 			t.Fatalf("the export starts %.500s", want)
 		}
 		for _, format := range []sheet.Format{sheet.CSV, sheet.JSONL} {
@@ -60,7 +61,7 @@ func TestCollectionsComeBackFromABackupAndFromExports(t *testing.T) {
 		var file bytes.Buffer
 		change := sync.OnceFunc(func() {
 			losers, _ := c.Conflicts(ctx, p+"h")
-			do([]any{"HSET", p + "large", 998, "new", "9999", "new"}, []any{"HDEL", p + "large", 999}, []any{"DEL", p + "large", p + "s", p + "z"}, []any{"HDEL", p + "h", ""})
+			do([]any{"HSET", p + "large", 998, "new", "9999", "new"}, []any{"HDEL", p + "large", 999}, []any{"DEL", p + "large", p + "s", p + "z"}, []any{"HDEL", p + "h", ""}, []any{"LREM", p + "q", 0, "a"})
 			if len(losers) != 1 || losers[0].Member != "lead" {
 				t.Errorf("the hash has the conflicts %v", losers)
 			}
@@ -71,8 +72,8 @@ func TestCollectionsComeBackFromABackupAndFromExports(t *testing.T) {
 		meshtest.Must(t, err)
 		defer spool.Close()
 		loaded, err := spool.Load(ctx, c, bulk.LoadOptions{Progress: quiet})
-		if got := export(p, sheet.JSONL, quiet); err != nil || got != want || loaded.Keys != 4 || loaded.Kept != 1 ||
-			saved.Counts != (bulk.Counts{Keys: 5, Conflicts: 1}) || spool.Counts != saved.Counts {
+		if got := export(p, sheet.JSONL, quiet); err != nil || got != want || loaded.Keys != 5 || loaded.Kept != 1 ||
+			saved.Counts != (bulk.Counts{Keys: 6, Conflicts: 1}) || spool.Counts != saved.Counts {
 			t.Errorf("saved %+v, and loaded %+v, %v: %.900s", saved, loaded, err, got)
 		}
 

@@ -34,7 +34,7 @@ const (
 	timed     // given a deadline, or rid of one
 	tried     // written from what the host has read; the rest are special cases of it
 	rewritten // likewise, and all of it has been replaced
-	added     // a stream has got an entry
+	added     // a stream has got an entry, or a list an item
 	edited    // by a script, a STORE or a SETRANGE, in a part that the node does not know
 	kinds
 )
@@ -72,7 +72,7 @@ func kindOf(op *record.Op) int {
 	case record.Append, record.Read, record.Require,
 		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Script, record.OnStream:
 		return tried
-	case record.AddEntry:
+	case record.AddEntry, record.Push:
 		return added
 	}
 	if op.Kind == record.Set && (op.Cond != record.Always || op.WantOld) || op.Kind == record.SetScore && (op.Cond != record.Always || op.Delta != 0) {
@@ -158,7 +158,7 @@ func (r *Rivals) Last(w Writer, op *record.Op) (conn int64, at time.Duration) {
 	}
 	for kind, last := range writes {
 		harmless := (kind == counted || kind == timed) && op.Kind == record.Incr ||
-			kind == counted && op.Kind == record.Expire || kind != deleted && (op.Cond == record.IfAbsent || kind != set && (op.Kind.Edits() || op.Kind == record.Open || op.Kind.ForStream()))
+			kind == counted && op.Kind == record.Expire || kind != deleted && (op.Cond == record.IfAbsent || kind != set && (op.Kind.Edits() || op.Kind == record.Open || op.Kind.PicksRows()))
 		if last.conn != w.Conn && !harmless && last.at > at {
 			conn, at = last.conn, last.at
 		}

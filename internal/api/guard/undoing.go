@@ -27,7 +27,7 @@ func (r *Rivals) Undoes(w Writer, op *record.Op, since time.Duration) bool {
 		return false
 	case record.Set, record.SetScore, record.Copy, record.Gather:
 		return later(deleted)
-	case record.Open, record.AddEntry:
+	case record.Open, record.AddEntry, record.Push:
 		return later(deleted, set, rewritten)
 	}
 	return later(deleted, set)

@@ -89,7 +89,8 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		switch hides := f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, sentAfter); {
 		case hides && op.Kind == record.Open:
 			hidden, kept, reordered = op.Key, append(kept, op), true
-		case op.Kind == record.Require, op.Kind == record.Declare, op.Kind == record.Remove && (op.Delta > 0 || op.Several):
+		case op.Kind == record.Require, op.Kind == record.Declare, op.Kind == record.Remove && (op.Delta > 0 || op.Several),
+			op.Kind == record.Push && op.Cond == record.Derived:
 			return c.lastOrNone(f, ops)
 		case hides:
 			reordered = true
@@ -97,7 +98,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 			if cut = true; op.Kind == record.Open {
 				hidden, kept = op.Key, append(kept, op)
 			}
-		case op.Kind == record.Open, op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather, op.Kind.ForStream(): // a RENAME without it would lose the value
+		case op.Kind == record.Open, op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather, op.Kind.PicksRows(): // a RENAME without it would lose the value
 			return c.lastOrNone(f, ops)
 		case certainty != guard.Sure && op.Kind.Counts() && (len(ops) > 1 || !erases): // the rival may have failed, or built on the old count
 			kept = append(kept, op)

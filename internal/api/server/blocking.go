@@ -15,7 +15,7 @@ import (
 	"atoll/internal/data/stream"
 )
 
-// A command with BLOCK that finds nothing stays at the front of its queue, and runs again each time that one of its keys changes.
+// A pop that blocks, or a command with BLOCK, that finds nothing stays at the front of its queue, and runs again each time that one of its keys changes.
 // Each try is an ordinary read or write. Between them the connection only has a watcher, and so takes no time.
 type blocking struct {
 	watcher *watch.Watcher
@@ -35,7 +35,8 @@ type blocking struct {
 // An attempt is the reply that a connection is making.
 type attempt struct {
 	blocks, missed bool
-	start          int // in the output
+	served         bool // it is that of a pop
+	start          int  // in the output
 	arrived        time.Duration
 }
 
@@ -61,11 +62,14 @@ func (k *call) blocks() bool { return k.refusal == "" && k.cmd.blocks }
 func (c *conn) replyOrBlock(k *call) bool {
 	c.attempt = attempt{blocks: k.blocks(), start: len(c.out.Buf), arrived: k.arrived}
 	defer func() { c.attempt = attempt{} }()
-	if k.cmd == waitingCommand && !c.waitIsOver(k) || !c.reply(k) || k.unworded {
+	if k.cmd == waitingCommand && !c.waitIsOver(k) || !c.putBackIfGone(k) || !c.reply(k) || k.unworded {
 		return false
 	}
+	if k.inLine && k.cmd != waitingCommand {
+		c.waitOutRefusal(k)
+	}
 	// A reader waits out a merge. It is told before its time only if the node cannot serve it, or the wait would skip entries.
-	if c.attempt.blocks && awaitsMerge(k, c.out.Buf[c.attempt.start:]) && c.server.backend.Serving(c.now) && c.holdsToken() {
+	if c.attempt.blocks && !k.inLine && awaitsMerge(k, c.out.Buf[c.attempt.start:]) && c.server.backend.Serving(c.now) && c.holdsToken() {
 		r, _ := stream.ParseReading(k.args)
 		refusal := string(bytes.TrimSpace(c.out.Buf[c.attempt.start+1:]))
 		if !slices.ContainsFunc(r.IDs, movesWithTheEnd) && !slices.ContainsFunc(toldAtOnce, func(words string) bool { return strings.Contains(refusal, words) }) {
@@ -74,7 +78,13 @@ func (c *conn) replyOrBlock(k *call) bool {
 			c.blocking.refusal = refusal
 		}
 	}
-	return c.blocking == nil || !c.goesOnWaiting(k)
+	if c.blocking != nil && c.goesOnWaiting(k) {
+		return false
+	}
+	if k.inLine {
+		c.leaveLine(k.cmd == waitingCommand && c.now >= c.blockedPop.until, c.attempt.served)
+	}
+	return true
 }
 
 // toldAtOnce are the words of the refusals that may not end soon.
@@ -103,15 +113,28 @@ func (c *conn) foundNothing(r *stream.Reading, replies []stream.Reply) {
 		c.out.NullArray()
 		return
 	}
-	patterns, retryAt := make([]string, len(r.Keys)), time.Duration(math.MaxInt64)
+	until, retryAt := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
 	for i, reply := range replies {
-		if patterns[i] = glob.Quote(string(r.Keys[i])); reply.Resume != "" {
+		if reply.Resume != "" {
 			r.IDs[i] = []byte(reply.Resume)
 		}
 		if reply.Lagging {
 			retryAt = c.now + lagRetry
 		}
 	}
+	if r.Timeout != 0 {
+		until = c.attempt.arrived + r.Timeout
+	}
+	c.awaitChange(r.Keys, until, retryAt)
+}
+
+// awaitChange ends a try that has found nothing. Only the first says until when the command may wait.
+func (c *conn) awaitChange(keys [][]byte, until, retryAt time.Duration) {
+	patterns := make([]string, len(keys))
+	for i, key := range keys {
+		patterns[i] = glob.Quote(string(key))
+	}
+	slices.Sort(patterns) // workers take their queues in turn
 	if c.blocking == nil {
 		c.blocking = &blocking{watcher: c.server.hub.Notices(c.callCourier)}
 	}
@@ -121,9 +144,7 @@ func (c *conn) foundNothing(r *stream.Reading, replies []stream.Reply) {
 		b.watcher.Want(glob.NewSet(patterns...))
 	}
 	if c.attempt.missed, b.retryAt, b.refusal = true, retryAt, ""; b.cmd == nil {
-		if b.until = c.attempt.arrived + r.Timeout; r.Timeout == 0 {
-			b.until = math.MaxInt64
-		}
+		b.until = until
 	}
 }
 
@@ -138,11 +159,16 @@ func (c *conn) goesOnWaiting(k *call) bool {
 			c.settleWrite(k)
 			k.cost = 0
 		}
+		if b.cmd == nil {
+			c.server.blockedClients.Add(1)
+		}
 		b.cmd, k.cmd, k.flight, k.picks = k.cmd, waitingCommand, nil, nil
+		c.updateCard()
 		c.unstarted = true
 		return true
 	}
 	if b.cmd != nil { // the commands behind it have their whole time
+		c.server.blockedClients.Add(-1)
 		b.cmd, b.usedAt, c.arrived = nil, c.now, c.now
 		for i := range c.queue {
 			c.queue[i].arrived = c.now
@@ -170,7 +196,10 @@ func (c *conn) waitIsOver(k *call) bool {
 		b.refusal = b.cmd.retryCode() + "this node is stopping"
 		return true
 	}
-	if b.changed || c.now >= b.retryAt {
+	if c.blockedPop != nil {
+		b.retryAt = c.nextPopTry()
+	}
+	if b.changed && c.blockedPop == nil || c.now >= b.retryAt {
 		b.grew, b.grown = b.grown || !b.changed, false
 		b.changed, k.cmd, k.queued, c.unstarted = false, b.cmd, c.now, true
 	} else if due := min(b.until, b.retryAt); due < math.MaxInt64 {
@@ -182,12 +211,16 @@ func (c *conn) waitIsOver(k *call) bool {
 // noteChanges empties the watcher, and closes one that is no longer in use.
 func (c *conn) noteChanges() {
 	b := c.blocking
-	if b.cmd == nil && c.now > b.usedAt+watcherKept {
+	if b.cmd == nil && c.blockedPop == nil && c.now > b.usedAt+watcherKept {
 		c.stopBlocking()
 		return
 	}
 	for u := b.watcher.Next(); u != nil; u = b.watcher.Next() {
-		b.changed = b.changed || b.stale || u.Event != record.GroupUsed // or idle consumers would keep waking each other
+		if c.blockedPop != nil && u.Kind == watch.Changed {
+			c.blockedPop.hear(u)
+		} else if c.blockedPop == nil || u.Kind != watch.Stale { // a pop that goes to a host which is lost would end uncertain
+			b.changed = b.changed || b.stale || u.Event != record.GroupUsed // or idle consumers would keep waking each other
+		}
 		b.grown = b.grown || b.stale || u.Kind != watch.Changed || u.Event >= record.EntryAdded || u.Event == record.WasTimed || u.Event == record.WasPersisted
 		if b.stale = u.Kind == watch.Stale || b.stale && u.Kind == watch.Changed; u.Kind == watch.Ended {
 			b.watcher, b.keys = c.server.hub.Notices(c.callCourier), nil
@@ -203,7 +236,11 @@ func (c *conn) noteChanges() {
 }
 
 func (c *conn) stopBlocking() {
+	if c.blockedPop != nil {
+		c.abandonPop()
+	}
 	if c.blocking != nil {
+		c.server.blockedClients.Add(-int64(bit(c.blocking.cmd != nil)))
 		c.blocking.watcher.Close()
 		c.blocking = nil
 	}

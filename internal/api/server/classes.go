@@ -8,7 +8,7 @@ import (
 
 const (
 	eventsSetting = "notify-keyspace-events"
-	// allTypes is what A stands for. Only g, $, h, s, z, t and x ever occur here.
+	// allTypes is what A stands for. Only g, $, l, h, s, z, t and x ever occur here.
 	allTypes = "g$lshzxetd"
 )
 
@@ -23,7 +23,7 @@ func (s *Server) eventClasses() classes {
 }
 
 func (c classes) allow(event record.Event, channel byte) bool {
-	class := "ghszt"[event.Type()]
+	class := "ghsztl"[event.Type()]
 	switch event {
 	case record.WasSet, record.WasIncremented:
 		class = '$'

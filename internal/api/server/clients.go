@@ -23,6 +23,7 @@ type cardFacts struct {
 	subs, psubs, ssubs  int
 	multi               int // commands queued, or -1
 	queuedBytes, unsent int
+	isBlocked           bool
 }
 
 // labels are the facts that the connection keeps only for its card.
@@ -37,6 +38,7 @@ func (c *conn) updateCard() {
 	if s := c.subscriptions; s != nil {
 		f.subs, f.psubs, f.ssubs = len(s.channels), len(s.patterns), len(s.shards)
 	}
+	f.isBlocked = c.blocking != nil && c.blocking.cmd != nil
 	if c.tx != nil && c.tx.open {
 		f.multi = len(c.tx.commands)
 	}
@@ -64,6 +66,8 @@ func (l listed) line(now time.Duration) string {
 		flags = "P"
 	} else if l.multi >= 0 {
 		flags = "x"
+	} else if l.isBlocked {
+		flags = "b"
 	}
 	if l.lastCommand != nil {
 		last = l.lastCommand.name

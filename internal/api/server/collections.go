@@ -18,7 +18,7 @@ import (
 	"atoll/internal/storage/store"
 )
 
-// What hashes, sets and sorted sets share. A read is a collection.Query, which a keeper runs.
+// What hashes, sets, sorted sets and lists share. A read is a collection.Query, which a keeper runs.
 // A write is ops on rows, or else a query that the host runs.
 
 const errOtherType = "WRONGTYPE Operation against a key holding the wrong kind of value"
@@ -181,7 +181,7 @@ func pickRandom(t record.Type, option string) picker {
 		case !ok:
 			return nil, errNotInteger
 		case q.Limit == math.MinInt64:
-			return nil, fmt.Sprintf("ERR value is out of range, value must between %d and %d", -math.MaxInt64, math.MaxInt64)
+			return nil, errMinInt
 		case len(args) < 4:
 			return q, ""
 		case len(args) > 4 || !named(args[3], option):

@@ -52,6 +52,7 @@ type command struct {
 	reply      *wording                                                             // for some of those
 
 	pick    func(c *conn, args [][]byte) (_ *collection.Query, refusal string) // for a read of members
+	pops    func(args [][]byte) (_ pop, refusal string)                        // for one of those
 	replyTo func(args [][]byte) *wording                                       // in the place of reply
 	variant func(args [][]byte) *command                                       // if its options decide what kind of command it is
 }
@@ -97,7 +98,7 @@ func init() {
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, publishCommands, watchCommands)
 	commands = slices.Concat(commands, operatorCommands, carryCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands, flushCommands, shareCommands)
-	commands = slices.Concat(commands, hashCommands, setCommands, sortedSetCommands, geoCommands, memberCommands, streamCommands, scriptCommands)
+	commands = slices.Concat(commands, hashCommands, setCommands, sortedSetCommands, listCommands, geoCommands, memberCommands, streamCommands, scriptCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}

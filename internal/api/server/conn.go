@@ -52,7 +52,7 @@ type conn struct {
 	runner   runner
 	card     card
 	attempt  attempt
-	blocking *blocking     // nil unless it has lately waited for a stream
+	blocking *blocking     // nil unless it has lately waited for a stream or a pop
 	loggedAt time.Duration // its last slow command
 
 	backlog
@@ -63,6 +63,7 @@ type conn struct {
 	fetcher
 	memory
 	listener
+	pops
 }
 
 func newConn(s *Server, sock *socket, id int64) *conn {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/collection"
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
 	"atoll/internal/data/stream"
@@ -69,6 +71,14 @@ func (c *conn) appendLosers(losers []record.Op, f *flight, ops []record.Op) []re
 			var name string
 			name, loser.Value = stream.UnaddedEntry(op.Key, op.Value, loser.Stamp, rand.Uint64())
 			losers = appendLoser(losers, record.AppendRowKey(nil, record.TypeStream, op.Key, name), loser)
+		case record.Push:
+			push, _ := collection.ReadPush(op.Value)
+			w := record.Write{Stamp: loser.Stamp, Dot: frontier.Dot{Origin: frontier.Origin(rand.Uint64())}}
+			for _, loser.Value = range push.Items {
+				w.Dot.Seq++
+				place, _ := collection.PlaceBetween("", "", push.Where == collection.Left, w)
+				losers = appendLoser(losers, record.AppendRowKey(nil, record.TypeList, op.Key, place), loser)
+			}
 		}
 	}
 	return losers

@@ -32,7 +32,7 @@ func showSaved(c *conn, args [][]byte, found *collection.Found) {
 
 func collectionType(name []byte) (t record.Type, refusal string) {
 	if t, _ = record.TypeNamed(string(name)); t == record.TypeString {
-		refusal = "ERR the type must be hash, set, zset or stream"
+		refusal = "ERR the type must be hash, set, zset, list or stream"
 	}
 	return t, refusal
 }
@@ -63,6 +63,12 @@ func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 			bad = errNotFloat
 		} else if t == record.TypeSet {
 			value = nil
+		} else if t == record.TypeList {
+			place, ok := collection.ParsePlace(pair[0])
+			if !ok {
+				bad = "ERR the place of a list's item must be one from an export, or a number from 0 on"
+			}
+			return load([]byte(place), value)
 		} else if t == record.TypeStream {
 			op, problem := loadIntoStream(load, pair[0], value)
 			bad = cmp.Or(bad, problem)

@@ -36,6 +36,17 @@ func onceOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	return ops, ""
 }
 
+// onceBlocking lets a pop block under an ID.
+func onceBlocking(args [][]byte) *command {
+	once, inner := byName["atoll.once"], find(args[2])
+	if inner == nil || !inner.blocks || !inner.takes(args[2:]) {
+		return once
+	}
+	own := *once
+	own.blocks, own.pops = true, func(args [][]byte) (pop, string) { return inner.pops(args[2:]) }
+	return &own
+}
+
 func outcomeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	inWindow := false
 	if len(args) > 2 {
@@ -71,7 +82,7 @@ func (k *call) wording() *wording {
 // answerOnce words the results of a guard and of the ops that follow it.
 func (c *conn) answerOnce(k *call, ops []record.Op, results []record.Result) {
 	switch results[0].Verdict() {
-	case record.Ran, record.Repeated:
+	case record.Ran, record.Repeated, record.StillWaiting:
 		c.answerSaved(k, ops[1:], results[1:])
 	case record.Unanswered:
 		c.fail(k, "UNCERTAIN "+string(k.args[1])+" it has run, but its client had gone and its answer was not kept: ask ATOLL.OUTCOME")

@@ -16,7 +16,7 @@ var writeCommands = []*command{
 	{name: "atoll.delif", arity: 3, lastKey: 1, kind: write, ops: ifVersionOps(record.Del), summary: "Deletes a key if it is still at a version."},
 	{name: "atoll.restore", arity: 3, lastKey: 1, kind: write, ops: conflictOps(record.Restore), summary: "Gives a key the value of one of its conflicts, and dismisses that."},
 	{name: "atoll.dismiss", arity: 3, lastKey: 1, kind: write, ops: conflictOps(record.Dismiss), summary: "Takes a conflict off a key's list."},
-	{name: "atoll.once", arity: -4, kind: write, ops: onceOps, summary: "Runs a write once for an ID, and repeats its first answer."},
+	{name: "atoll.once", arity: -4, kind: write, ops: onceOps, variant: onceBlocking, summary: "Runs a write once for an ID, and repeats its first answer."},
 	{name: "atoll.outcome", arity: -2, kind: write, ops: outcomeOps, summary: "Says whether an uncertain write was saved."},
 	{name: "incr", arity: 2, lastKey: 1, kind: write, adds: true, ops: incrOps(1), summary: "Adds one to a counter."},
 	{name: "decr", arity: 2, lastKey: 1, kind: write, adds: true, ops: incrOps(-1), summary: "Takes one from a counter."},
@@ -121,7 +121,7 @@ func checkKeys(ops []record.Op) (refusal string) {
 	for i := range ops {
 		if op := &ops[i]; op.Row {
 			continue // an op before it has its collection's key
-		} else if op.Kind > record.Open && op.Kind != record.Script && len(op.Value) > record.MaxValueBytes {
+		} else if op.Kind > record.Open && op.Kind != record.Script && op.Kind != record.Push && len(op.Value) > record.MaxValueBytes {
 			return fmt.Sprintf("ERR command too large: the limit for one that the host runs on many members is %d bytes", record.MaxValueBytes)
 		} else if len(op.Key) > record.MaxKeyBytes {
 			return errKeyTooLarge

@@ -75,6 +75,7 @@ type call struct {
 	wanted     bool // a subscription that has been asked for; see want
 	replayable bool // it may be the first of a pipeline; see refuse
 	unworded   bool // refuse has put off its answer
+	inLine     bool // it is the connection's blockedPop
 	builds     bool // it counts in builders
 	late       bool // its weight is in lateBytes
 }
@@ -326,7 +327,7 @@ func (c *conn) fail(k *call, message string) {
 
 // answer is reply, and counts the reads and writes that it answers.
 func (c *conn) answer(k *call) bool {
-	if k.unworded = false; k.blocks() || c.blocking != nil {
+	if k.unworded = false; k.blocks() || k.inLine || c.blocking != nil {
 		if !c.replyOrBlock(k) {
 			return false
 		}

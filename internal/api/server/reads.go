@@ -391,12 +391,12 @@ func (c *conn) glimpseFields(t record.Type, found *collection.Found) {
 	c.intField("size", found.Count)
 	c.out.Text("members")
 	c.out.Map(len(found.Members))
-	for _, m := range found.Members {
-		if t == record.TypeSortedSet {
-			m.Value = record.AppendScore(nil, m.Score)
+	for i, m := range found.Members {
+		if t == record.TypeList {
+			m.Name = fmt.Sprint(i)
 		}
 		c.out.Text(m.Name)
-		c.out.Value(m.Value, true)
+		c.out.Value(m.RowValue(t), true)
 	}
 }
 

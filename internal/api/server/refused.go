@@ -2,16 +2,10 @@ package server
 
 import "strings"
 
-var listCommands = strings.Fields(`lpush rpush lpushx rpushx lpop rpop lmpop blpop brpop blmpop lmove blmove rpoplpush brpoplpush
-	llen lindex lrange lpos lset linsert lrem ltrim bzpopmin bzpopmax bzmpop`)
-
 var fieldExpiryCommands = strings.Fields(`hexpire hpexpire hexpireat hpexpireat httl hpttl hexpiretime hpexpiretime hpersist hgetex hsetex`)
 
 // refusedByDesign is the error for one of Redis's commands that is missing on purpose, or "".
 func refusedByDesign(name []byte) string {
-	if named(name, listCommands...) {
-		return "ERR unknown command '" + string(name) + "': there are no lists or job queues, since both sides of a split could pop the same item"
-	}
 	if named(name, fieldExpiryCommands...) {
 		return "ERR unknown command '" + string(name) + "': a field has no deadline of its own; EXPIRE gives one to the whole hash"
 	}

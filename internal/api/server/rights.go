@@ -26,9 +26,10 @@ var groups = map[string]string{
 	"@hash":        namesOf(hashCommands),
 	"@set":         namesOf(setCommands),
 	"@sortedset":   namesOf(sortedSetCommands),
+	"@list":        namesOf(listCommands),
 	"@geo":         namesOf(geoCommands),
 	"@stream":      namesOf(streamCommands),
-	"@blocking":    "xread xreadgroup",
+	"@blocking":    "xread xreadgroup blpop brpop blmpop blmove brpoplpush bzpopmin bzpopmax bzmpop",
 	"@read":        "atoll.watch atoll.status atoll.mesh atoll.clock atoll.hides",
 	"@write":       "flushdb flushall georadius georadiusbymember",
 	"@pubsub":      "subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe publish spublish pubsub",
@@ -40,7 +41,8 @@ var groups = map[string]string{
 	"@fast": `get mget getex setnx getset getdel append strlen incr decr incrby decrby incrbyfloat delifeq unlink exists touch type dbsize renamenx persist ttl pttl
 		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo time select publish spublish multi discard watch unwatch atoll.get atoll.peek
 		hset hmset hsetnx hdel hgetdel hincrby hincrbyfloat hget hmget hexists hstrlen hlen sadd srem smove spop scard sismember smismember
-		zadd zincrby zrem zpopmin zpopmax zcard zscore zmscore zrank zrevrank zcount zlexcount xadd xlen xdel xack xclaim xautoclaim`,
+		zadd zincrby zrem zpopmin zpopmax zcard zscore zmscore zrank zrevrank zcount zlexcount xadd xlen xdel xack xclaim xautoclaim
+		lpush rpush lpushx rpushx lpop rpop llen bzpopmin bzpopmax`,
 	"get":            "atoll.get atoll.peek",
 	"set":            "atoll.setif",
 	"del":            "atoll.delif",
@@ -241,7 +243,7 @@ func mayApply(u *users.User, op record.Op) bool {
 
 // isBlind reports whether op's answer tells nothing of the old value.
 func isBlind(op record.Op) bool {
-	return slices.Contains([]record.Kind{record.Set, record.Del, record.Expire, record.Fill, record.Require, record.Open, record.SetScore, record.Gather, record.AddEntry}, op.Kind) &&
+	return slices.Contains([]record.Kind{record.Set, record.Del, record.Expire, record.Fill, record.Require, record.Open, record.SetScore, record.Gather, record.AddEntry, record.Push}, op.Kind) &&
 		!op.WantOld && op.Cond != record.IfEqual
 }
 

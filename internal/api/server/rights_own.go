@@ -13,8 +13,8 @@ import (
 
 // These read all of a value of each type, and write any.
 var (
-	readers = [record.Types]string{record.TypeString: "get", record.TypeHash: "hgetall", record.TypeSet: "smembers", record.TypeSortedSet: "zrange", record.TypeStream: "xrange"}
-	writers = [record.Types]string{record.TypeString: "set", record.TypeHash: "hset", record.TypeSet: "sadd", record.TypeSortedSet: "zadd", record.TypeStream: "xadd"}
+	readers = [record.Types]string{record.TypeString: "get", record.TypeHash: "hgetall", record.TypeSet: "smembers", record.TypeSortedSet: "zrange", record.TypeStream: "xrange", record.TypeList: "lrange"}
+	writers = [record.Types]string{record.TypeString: "set", record.TypeHash: "hset", record.TypeSet: "sadd", record.TypeSortedSet: "zadd", record.TypeStream: "xadd", record.TypeList: "rpush"}
 )
 
 // standsFor has a row for every command of Atoll's own. It is nil if the command's own right is enough to start it.

@@ -117,20 +117,22 @@ type Server struct {
 	readHold time.Duration // for a fetch, which may have to follow a write that ran out of time
 	backstop time.Duration // when to stop waiting for a backend that has missed its deadline
 
-	writeBytes atomic.Int64 // weight of the writes in flight
-	readBytes  atomic.Int64 // and of the fetches
-	buffered   atomic.Int64 // queued commands and unread replies of all connections
-	backlogged atomic.Int64 // input that they have read and not parsed
-	turnedAway atomic.Int64 // connections that wait for their handshake, to be refused
-	toldMicros atomic.Int64 // the last reply to TIME
-	hurryUntil atomic.Int64 // see noteUnsaved
-	anyHeld    atomic.Bool  // held may have entries
-	running    sync.WaitGroup
-	hub        *watch.Hub
-	subscribed atomic.Int64            // bytes of all subscriptions
-	classes    atomic.Pointer[classes] // nil until set
-	admission  admission
-	floors     comingFloors
+	writeBytes     atomic.Int64 // weight of the writes in flight
+	readBytes      atomic.Int64 // and of the fetches
+	buffered       atomic.Int64 // queued commands and unread replies of all connections
+	backlogged     atomic.Int64 // input that they have read and not parsed
+	turnedAway     atomic.Int64 // connections that wait for their handshake, to be refused
+	blockedClients atomic.Int64
+	toldMicros     atomic.Int64 // the last reply to TIME
+	hurryUntil     atomic.Int64 // see noteUnsaved
+	anyHeld        atomic.Bool  // held may have entries
+	running        sync.WaitGroup
+	hub            *watch.Hub
+	subscribed     atomic.Int64            // bytes of all subscriptions
+	classes        atomic.Pointer[classes] // nil until set
+	admission      admission
+	popLines       popLines
+	floors         comingFloors
 	// heldForFloors has, by key and session, the top of a write that has waited for its token's floor.
 	heldForFloors comingFloors
 	cursors       cursors

@@ -21,7 +21,10 @@ var sortedSetCommands = []*command{
 	writing("zremrangebylex", 4, removing(ranged{by: collection.Text}.pick, false), movedRows, "Removes the members in a range of names."),
 	wordedBy(poppedScores, writing("zpopmin", -2, removing(pickEnd(false), true), nil, "Removes and returns the members with the least scores.")).unrepeatable(),
 	wordedBy(poppedScores, writing("zpopmax", -2, removing(pickEnd(true), true), nil, "Removes and returns the members with the greatest scores.")).unrepeatable(),
-	wordedBy(poppedFromAny, writing("zmpop", -4, popAnyOps, nil, "Pops from the first of a count of keys that has members. Options: MIN or MAX, COUNT.")).unrepeatable().withCountedKeys(),
+	popping("zmpop", -4, counted(scoreEnds), "Pops from the first of a count of keys that has members. Options: MIN or MAX, COUNT.").withCountedKeys(),
+	blockingPop("bzpopmin", -3, -1, fromAny(scoreEnds, false), "Waits for a member in any of some sorted sets, and pops the one with the least score."),
+	blockingPop("bzpopmax", -3, -1, fromAny(scoreEnds, true), "Is BZPOPMIN for the greatest score."),
+	blockingPop("bzmpop", -5, 1, counted(scoreEnds), "Is ZMPOP, and waits for a member."),
 	reading("zcard", 2, pickAll(record.TypeSortedSet, collection.OnlyCount), showCount, "Counts the members of a sorted set."),
 	reading("zscore", 3, pickNamed(record.TypeSortedSet, collection.Values), showFirst((*conn).memberScore), "Returns a member's score."),
 	reading("zmscore", -3, pickNamed(record.TypeSortedSet, collection.Values), showEach((*conn).memberScore), "Returns the scores of several members."),
@@ -337,6 +340,8 @@ func (m combined) pick(args [][]byte) (q *collection.Query, refusal string) {
 	return q, refusal
 }
 
+var scoreEnds = ends{record.TypeSortedSet, "min", "max"}
+
 func pickEnd(greatest bool) picker {
 	return pickPopped(collection.Query{Type: record.TypeSortedSet, Reverse: greatest})
 }
@@ -344,42 +349,5 @@ func pickEnd(greatest bool) picker {
 func poppedScores(args [][]byte) *wording {
 	return &wording{'*', func(c *conn, results []record.Result) {
 		c.listMembers(record.TypeSortedSet, foundIn(results[0]).Members, true, c.out.RESP3 && len(args) > 2)
-	}}
-}
-
-// popAnyOps reads: count key... MIN|MAX [COUNT count].
-func popAnyOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	keys, rest := countedKeys(args[1:])
-	if n, _ := record.ParseInt(args[1]); n < 1 {
-		return nil, errNoKeys
-	} else if len(rest) == 0 || !named(rest[0], "min", "max") {
-		return nil, errSyntax
-	}
-	pop, count := removing(pickEnd(named(rest[0], "max")), true), []byte("1")
-	if len(rest) > 2 && named(rest[1], "count") {
-		count, rest = rest[2], rest[2:]
-	}
-	if n, _ := record.ParseInt(count); n < 1 {
-		return nil, "ERR count should be greater than 0"
-	} else if len(rest) > 1 {
-		return nil, errSyntax
-	}
-	for i, key := range keys {
-		ops, _ = pop(ops, [][]byte{nil, key, count})
-		ops[len(ops)-1].Delta = int64(len(keys) - 1 - i)
-	}
-	return record.Group(ops), ""
-}
-
-func poppedFromAny(args [][]byte) *wording {
-	return &wording{'-', func(c *conn, results []record.Result) {
-		i := slices.IndexFunc(results, func(r record.Result) bool { return r.Status == record.Applied })
-		if i < 0 {
-			c.out.NullArray()
-			return
-		}
-		c.out.Array(2)
-		c.out.Bulk(args[2+i])
-		c.listMembers(record.TypeSortedSet, foundIn(results[i]).Members, true, true)
 	}}
 }

@@ -37,7 +37,9 @@ var (
 		record.FieldSet: "hset", record.FieldRemoved: "hdel", record.FieldIncremented: "hincrby", record.MemberAdded: "sadd", record.MemberRemoved: "srem",
 		record.ScoreSet: "zadd", record.ScoreRemoved: "zrem", record.ScoreIncremented: "zincr",
 		record.EntryAdded: "xadd", record.EntryRemoved: "xdel", record.StreamTrimmed: "xtrim", record.GroupAdded: "xgroup-create", record.GroupMoved: "xgroup-setid",
-		record.GroupRemoved: "xgroup-destroy", record.ConsumerAdded: "xgroup-createconsumer", record.ConsumerRemoved: "xgroup-delconsumer"}
+		record.GroupRemoved: "xgroup-destroy", record.ConsumerAdded: "xgroup-createconsumer", record.ConsumerRemoved: "xgroup-delconsumer",
+		record.LeftPushed: "lpush", record.RightPushed: "rpush", record.LeftPopped: "lpop", record.RightPopped: "rpop",
+		record.ItemRemoved: "lrem", record.ItemInserted: "linsert", record.ItemSet: "lset", record.ListTrimmed: "ltrim"}
 
 	errSubscriptions = fmt.Sprintf("ERR too many subscriptions: the limits are %d for a connection, %d MiB for a node and %d MiB for an island",
 		maxSubscriptions, maxSubscribedBytes>>20, maxIslandTopicBytes>>20)

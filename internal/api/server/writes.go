@@ -69,7 +69,9 @@ func (c *conn) start(k *call) bool {
 		k.refusal = "TRYAGAIN this node has too many writes in flight"
 	default:
 		if k.refusal = c.bindScripts(k, ops); k.refusal == "" {
-			c.fromUnix(ops)
+			if c.fromUnix(ops); k.cmd.blocks && k.cmd.pops != nil {
+				c.joinLine(k, ops)
+			}
 			k.user = c.user
 			c.board(k, ops)
 		}

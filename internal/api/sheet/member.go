@@ -5,11 +5,12 @@ import (
 	"net/url"
 	"strings"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 )
 
-// A collection takes a row for each member. The value is a field's, a score, an entry's packed fields, or empty.
+// A collection takes a row for each member. The value is a field's, a score, an item, an entry's packed fields, or empty.
 
 // A Member says which member of its key a value is. The zero Member is for a string.
 type Member struct{ Type, Name string }
@@ -57,15 +58,18 @@ func (m *Member) takeMark(mark string) bool {
 func (m Member) Problem(value string) string {
 	t, _ := record.TypeNamed(m.Type)
 	_, isScore := record.ParseScore([]byte(value))
+	_, isPlace := collection.ParsePlace([]byte(m.Name))
 	switch {
 	case t == record.TypeString:
-		return fmt.Sprintf("the type %.80q is not hash, set, zset or stream", m.Type)
+		return fmt.Sprintf("the type %.80q is not hash, set, zset, list or stream", m.Type)
 	case len(m.Name) > record.MaxMemberBytes:
 		return fmt.Sprintf("the member is longer than %d bytes", record.MaxMemberBytes)
 	case t == record.TypeSortedSet && !isScore:
 		return fmt.Sprintf("the score %.80q is not a number", value)
 	case t == record.TypeSet && value != "":
 		return "a member of a set can have no value"
+	case t == record.TypeList && !isPlace:
+		return fmt.Sprintf("the place %.80q of a list's item is neither one from an export, nor a number from 0 on", m.Name)
 	case t == record.TypeStream:
 		_, problem := stream.Loaded(m.Name, []byte(value))
 		return problem

@@ -173,6 +173,9 @@ func incrementKey(s *session, key string) error {
 		Put       *int64            `json:"put"`
 		Stock     map[string]int64  `json:"stock"`
 		Append    map[string]string `json:"append"`
+		LPush     []string          `json:"lpush"`
+		RPush     []string          `json:"rpush"`
+		Pop       *string           `json:"pop"`
 	}
 	sound, err := s.decode(&request)
 	if err != nil {
@@ -191,8 +194,24 @@ func incrementKey(s *session, key string) error {
 	if len(request.Append) > 0 {
 		commands, answer = append(commands, withPairs(request.Append, "XADD", key, "*")), "id"
 	}
+	for name, items := range map[string][]string{"LPUSH": request.LPush, "RPUSH": request.RPush} {
+		if len(items) > 0 {
+			command := []any{name, key}
+			for _, item := range items {
+				command = append(command, item)
+			}
+			commands, answer = append(commands, command), "length"
+		}
+	}
+	if request.Pop != nil {
+		name, isEnd := map[string]string{"left": "LPOP", "right": "RPOP"}[*request.Pop]
+		if sound && isEnd && len(commands) == 0 {
+			return popItem(s, key, name)
+		}
+		sound = false
+	}
 	if !sound || len(commands) != 1 {
-		return invalid(`the body must be {"increment": N}, with a whole number of 64 bits, or {"take": N}, {"put": N}, {"stock": {"SITE": N}} or {"append": {"FIELD": "VALUE"}}; to set a value, use PUT`)
+		return invalid(`the body must be {"increment": N}, with a whole number of 64 bits, or {"take": N}, {"put": N}, {"stock": {"SITE": N}}, {"append": {"FIELD": "VALUE"}}, {"lpush": ["ITEM"]}, {"rpush": ["ITEM"]}, or {"pop": "left"} or "right"; to set a value, use PUT`)
 	}
 	total, err := s.write(commands[0]...)
 	if err != nil {

@@ -14,12 +14,13 @@ var memberCommands = map[string]struct{ get, put, remove, add string }{
 	"hash":   {"HGET", "HSET", "HDEL", "HINCRBY"},
 	"set":    {"SISMEMBER", "SADD", "SREM", ""},
 	"zset":   {"ZSCORE", "ZADD", "ZREM", "ZINCRBY"},
+	"list":   {"LINDEX", "LSET", "", ""},
 	"stream": {"XRANGE", "", "XDEL", ""},
 }
 
 var errNoMember = &problem{status: http.StatusNotFound, Code: "NOT_FOUND", Message: "the key has no such member"}
 
-// A member is one of a hash, set or sorted set, with its value or score, or an entry of a stream.
+// A member is one of a hash, set or sorted set, with its value or score, an item of a list, or an entry of a stream.
 type member struct {
 	sheet.JSONMember
 	sheet.JSONValue
@@ -39,7 +40,7 @@ func orMember(onKey func(*session, string) error, onMember func(*session, string
 		case !query.Has("type") && !query.Has("member"):
 			return onKey(s, key)
 		case !known || !query.Has("member"):
-			return invalid("give ?member= together with ?type=, which is hash, set, zset or stream")
+			return invalid("give ?member= together with ?type=, which is hash, set, zset, list or stream")
 		case slices.ContainsFunc([]string{"ttl", "raw", "peek", "cursor", "after"}, query.Has), unconditional(s.r) != nil:
 			return invalid("a request for one member takes no other parameter, and no condition")
 		}
@@ -75,7 +76,7 @@ func putMember(s *session, key string, m sheet.Member) error {
 		return err
 	} else if m.Type == "stream" {
 		return invalid(`an entry never changes; POST {"append": {...}} to its key for a new one`)
-	} else if problem := m.Problem(string(value)); problem != "" {
+	} else if problem := m.Problem(string(value)); problem != "" && m.Type != "list" { // an index may be negative
 		return invalid("%s", problem)
 	}
 	command := withValue(memberCommands[m.Type].put, key, m, value)
@@ -87,6 +88,9 @@ func putMember(s *session, key string, m sheet.Member) error {
 }
 
 func deleteMember(s *session, key string, m sheet.Member) error {
+	if m.Type == "list" {
+		return invalid(`an index is no lasting name; POST {"pop": "left"} or {"pop": "right"} to the key`)
+	}
 	return s.apply(errNoMember, memberCommands[m.Type].remove, key, m.Name)
 }
 
@@ -110,6 +114,8 @@ func incrementMember(s *session, key string, m sheet.Member) error {
 func listMembers(s *session, key string, e *entry) error {
 	if e.Type == "stream" {
 		return listEntries(s, key, e)
+	} else if e.Type == "list" {
+		return listItems(s, key, e)
 	}
 	members, next, err := s.MembersPage(s.r.Context(), key, e.Type, cmp.Or(s.r.URL.Query().Get("cursor"), "0"), maxValues)
 	for _, m := range members {

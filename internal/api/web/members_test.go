@@ -116,3 +116,25 @@ func TestTheDashboardShowsAFieldAndBringsItsLoserBack(t *testing.T) {
 	b.press("Restore")
 	b.shows("#current", "lead\tAna")
 }
+
+func TestListsOverHTTP(t *testing.T) {
+	m := calm(t)
+	for _, node := range []string{meshtest.Keeper, meshtest.Cache} {
+		c, key := callerOf(t, m, node), " /v1/keys/"+meshtest.Prefix(t)
+		c.expect(404, "the list is empty", "POST"+key, `{"pop": "left"}`)
+		c.expect(200, `{"length":2}`, "POST"+key, `{"rpush": ["a", ""]}`)
+		c.expect(200, `{"length":3}`, "POST"+key, `{"lpush": ["b"]}`)
+		c.expect(204, "", "PUT"+key+"?type=list&member=-2", "c")
+		c.expect(200, `{"type":"list","member":"1","value":"c"}`, "GET"+key+"?type=list&member=1", "")
+		c.expect(200, `"members":[{"type":"list","member":"0","value":"b"},{"type":"list","member":"1","value":"c"},{"type":"list","member":"2","value":""}]}`, "GET"+key, "")
+		c.expect(200, `"value":""`, "POST"+key, `{"pop": "right"}`)
+		c.expect(200, `{"length":103}`, "POST"+key, `{"rpush": [`+strings.Repeat(`"x",`, 100)+`"last"]}`)
+		c.expect(200, `"cursor":"100"`, "GET"+key, "")
+		c.expect(200, `"member":"102","value":"last"}]}`, "GET"+key+"?cursor=100", "")
+		c.expect(400, "cursor", "GET"+key+"?cursor=-1", "")
+		c.expect(400, "the body must be", "POST"+key, `{"pop": "up"}`)
+		c.expect(400, "the body must be", "POST"+key, `{"pop": "left", "rpush": ["a"]}`)
+		c.expect(400, "no lasting name", "DELETE"+key+"?type=list&member=0", "")
+		c.expect(400, "out of range", "PUT"+key+"?type=list&member=103", "c")
+	}
+}

@@ -78,7 +78,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: incrementKey
-      summary: Adds to a counter or a stream, or changes a stock. What different islands add is summed when they merge.
+      summary: Adds to a counter or a stream, or changes a stock or a list. What different islands add is summed when they merge.
       parameters:
         - $ref: "#/components/parameters/type"
         - $ref: "#/components/parameters/member"
@@ -98,6 +98,9 @@ paths:
                 put: {type: integer, description: Units to return to a stock.}
                 stock: {type: object, additionalProperties: {type: integer}, description: Units to add to each site's share.}
                 append: {type: object, minProperties: 1, additionalProperties: {type: string}, description: The fields of a new entry of a stream.}
+                lpush: {type: array, minItems: 1, items: {type: string}, description: Items for the left end of a list.}
+                rpush: {type: array, minItems: 1, items: {type: string}, description: Items for its right end.}
+                pop: {type: string, enum: [left, right], description: The end to take an item from. An empty list gets 404.}
       responses:
         "200":
           description: Saved.
@@ -109,6 +112,8 @@ paths:
                 oneOf:
                   - {type: object, required: [total], properties: {total: {type: integer, format: int64}}}
                   - {type: object, required: [id], properties: {id: {type: string}}}
+                  - {type: object, required: [length], properties: {length: {type: integer, format: int64}}}
+                  - {type: object, required: [key], properties: {key: {type: string}, value: {type: string}, value_base64: {type: string, format: byte}}}
                   - $ref: "#/components/schemas/Member"
         default: {$ref: "#/components/responses/Problem"}
     delete:
@@ -335,7 +340,7 @@ components:
   parameters:
     key: {name: key, in: path, required: true, description: "Percent-encoded bytes, at most 1 KiB. Slashes need no encoding.", schema: {type: string}}
     keyInQuery: {name: key, in: query, description: "The key, if the path leaves it empty.", allowEmptyValue: true, schema: {type: string}}
-    type: {name: type, in: query, description: "The key's, for a request on one member.", schema: {type: string, enum: [hash, set, zset, stream]}}
+    type: {name: type, in: query, description: "The key's, for a request on one member.", schema: {type: string, enum: [hash, set, zset, list, stream]}}
     member: {name: member, in: query, description: "A field or member. It needs type, and takes no other parameter or condition.", allowEmptyValue: true, schema: {type: string}}
     prefix: {name: prefix, in: query, description: "Plain bytes, not a pattern.", allowEmptyValue: true, schema: {type: string}}
     cursor: {name: cursor, in: query, description: From the page before. It works on any node., allowEmptyValue: true, schema: {type: string}}
@@ -395,12 +400,12 @@ components:
         conflicts: {type: integer, description: How many values lost a merge. Absent if no node in reach has the history.}
         age_ms: {type: integer, description: Of a peeked value. Absent if the node does not know it.}
         size: {type: integer, description: "Of a peeked collection, whose first members are given."}
-        type: {type: string, enum: [hash, set, zset, stream], description: Such a key has members in the place of a value.}
+        type: {type: string, enum: [hash, set, zset, list, stream], description: Such a key has members in the place of a value.}
         members: {type: array, items: {$ref: "#/components/schemas/Member"}, description: A page of them. They may be newer than the version.}
         cursor: {type: string, description: For the next page of members. Absent on the last.}
     Member:
       type: object
-      description: The value is a field's, or a score. A member of a set has none. An entry of a stream has its ID for a name, and fields.
+      description: The value is a field's, or a score. A member of a set has none. An item of a list has its index for a name. An entry of a stream has its ID for a name, and fields.
       required: [type]
       properties:
         fields:

@@ -14,7 +14,8 @@ var (
 	onlyFirst = strings.Fields(`set atoll.setif atoll.delif atoll.restore atoll.dismiss atoll.restoreif atoll.restoreloser atoll.addconflict
 		setex psetex getex expire pexpire expireat pexpireat persist setnx getset getdel delifeq append setrange atoll.fillstock atoll.shares atoll.reclaim
 		hset hmset hsetnx hdel hgetdel hincrby hincrbyfloat sadd srem spop zadd zincrby zrem zremrangebyrank zremrangebyscore zremrangebylex
-		zpopmin zpopmax zunionstore zinterstore zdiffstore geoadd atoll.load xadd xdel xtrim xack xclaim xautoclaim`)
+		zpopmin zpopmax zunionstore zinterstore zdiffstore geoadd atoll.load xadd xdel xtrim xack xclaim xautoclaim
+		lpush rpush lpushx rpushx lpop rpop linsert lset lrem ltrim`)
 	increments = strings.Fields("incr decr incrby decrby incrbyfloat atoll.stock atoll.take atoll.put")
 	inPairs    = strings.Fields("mset msetnx atoll.replace atoll.fill")
 )

@@ -1,4 +1,4 @@
-// Package collection answers questions about hashes, sets, sorted sets and streams. A keeper runs a Query for a read,
+// Package collection answers questions about hashes, sets, sorted sets, lists and streams. A keeper runs a Query for a read,
 // and a host for a transaction or for a write that depends on many members. How rows merge is up to package record.
 package collection
 

@@ -44,8 +44,10 @@ const (
 	Random
 	Scan // looks at Limit names
 	Near
-	Size   // Found.Count is about the bytes of a key of any type. Query.Type must be that of a hash
-	Stream // runs a packed command on each key, and gives each reply as a member's value
+	Size    // Found.Count is about the bytes of a key of any type. Query.Type must be that of a hash
+	Stream  // runs a packed command on each key, and gives each reply as a member's value
+	Outside // the members that Rank would leave out
+	Equal   // the items of a list that have the value in Names. It looks at Stop of them, or at all for -1
 )
 
 // A Combination makes one collection of several.
@@ -115,6 +117,14 @@ type Member struct {
 	Missing         bool // for Name
 }
 
+// RowValue is what the row of m holds.
+func (m Member) RowValue(t record.Type) []byte {
+	if t == record.TypeSortedSet {
+		return record.AppendScore(nil, m.Score)
+	}
+	return m.Value
+}
+
 // Status says whether a Query has been answered.
 type Status uint8
 
@@ -162,8 +172,8 @@ func ReadQuery(r *wire.Reader) *Query {
 	if q.By == Near {
 		q.Area = readArea(r)
 	}
-	if t >= record.Types || q.By > Stream || len(q.Keys) == 0 || q.Weights != nil && len(q.Weights) != len(q.Keys) ||
-		q.By == RankOf && len(q.Names) != 1 || q.By == Scan && len(q.Names) != 2 || q.By == Stream && len(q.Names) != len(q.Keys) {
+	if t >= record.Types || q.By > Equal || len(q.Keys) == 0 || q.Weights != nil && len(q.Weights) != len(q.Keys) ||
+		(q.By == RankOf || q.By == Equal) && len(q.Names) != 1 || q.By == Scan && len(q.Names) != 2 || q.By == Stream && len(q.Names) != len(q.Keys) {
 		r.Fail()
 	}
 	return q

@@ -101,7 +101,7 @@ func (r *run) pick(x *Index) {
 				r.found.Count = int64(x.Len()) - 1 - r.found.Count
 			}
 		}
-	case Rank:
+	case Rank, Outside:
 		if r.Type == record.TypeStream { // only a copy asks, and wants every row
 			x.From("")(func(name string, _ float64) bool { return r.spend(1) && r.give(scored{name: name}) })
 			return
@@ -117,7 +117,14 @@ func (r *run) pick(x *Index) {
 		if r.Reverse {
 			first, end = x.Len()-end, x.Len()-first
 		}
-		r.giveRanks(x, first, end)
+		if r.By == Rank {
+			r.giveRanks(x, first, end)
+		} else if r.spend(x.Len() - max(end-first, 0)) {
+			x.ranks(0, first)(r.give)
+			x.ranks(max(first, end), x.Len())(r.give)
+		}
+	case Equal:
+		r.giveEqual(x)
 	case Score, Text:
 		r.giveRanks(x, r.cut(x, r.Min, r.Min.Open), r.cut(x, r.Max, !r.Max.Open))
 	case Random:

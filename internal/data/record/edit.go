@@ -16,7 +16,10 @@ func (k Kind) AddsFloat() bool { return k == AddFloat || k == AddScore }
 func (k Kind) Adds() bool { return k == Incr || k.AddsFloat() }
 
 // Counts reports whether Ops of this kind add up, in any order, as far as their own key goes. Their rows may not.
-func (k Kind) Counts() bool { return k.Adds() || k == Open || k.ForStream() }
+func (k Kind) Counts() bool { return k.Adds() || k == Open || k.PicksRows() }
+
+// PicksRows reports whether an Op of this kind opens a collection, and has the host choose which rows to write.
+func (k Kind) PicksRows() bool { return k.ForStream() || k == Push }
 
 // ForStream reports whether an Op of this kind is a whole command on a stream.
 func (k Kind) ForStream() bool { return k == AddEntry || k == OnStream }

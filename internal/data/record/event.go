@@ -29,11 +29,19 @@ const (
 	GroupRemoved
 	ConsumerAdded
 	ConsumerRemoved
+	RightPushed
+	ItemRemoved
+	LeftPushed
+	ItemInserted
+	ItemSet
+	LeftPopped // these three remove items too
+	RightPopped
+	ListTrimmed
 	Events // their number
 )
 
 // firstEvents has the event that adds to each type. Those that remove and increment follow it.
-var firstEvents = [Types]Event{WasSet, FieldSet, MemberAdded, ScoreSet, EntryAdded}
+var firstEvents = [Types]Event{WasSet, FieldSet, MemberAdded, ScoreSet, EntryAdded, RightPushed}
 
 // In is the event of a collection in which a row has had e.
 func (e Event) In(t Type) Event { return firstEvents[t] + e }
@@ -84,4 +92,4 @@ func (e Event) Trims() bool {
 }
 
 // adds reports whether e is sure to leave a member.
-func (e Event) adds() bool { return e >= FieldSet && e != WasDeleted.In(e.Type()) }
+func (e Event) adds() bool { return e >= FieldSet && e != WasDeleted.In(e.Type()) && e < LeftPopped }

@@ -168,6 +168,9 @@ func (h *Head) LeastStamp(t Type, first frontier.Dot) int64 {
 	return Write{Dot: first}.above(h.rivalTop(t)).Stamp
 }
 
+// StampAbove is the least stamp, from that of w on, by which w outranks all the cells of a type.
+func (h *Head) StampAbove(t Type, w Write) int64 { return w.above(h.tops[t]).Stamp }
+
 // joins is the life of the cells that an edit writes. op is its Open.
 func (h *Head) joins(e *Edit, op *Op) membership {
 	if !h.Exists {

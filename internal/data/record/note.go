@@ -228,6 +228,7 @@ const (
 	Soon                            // Unknown, but the host is finding out
 	StoreFull                       // it would make a full store larger; the Result's Old says why
 	Unanswered                      // it has run, but was put before a rival once its client had gone, and so has no results
+	StillWaiting                    // it is a pop that blocks, and has found nothing. So its ID is free for the next try
 )
 
 // RanBefore reports whether a Guard has found its command saved.

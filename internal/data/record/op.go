@@ -66,7 +66,7 @@ const (
 	SetScore // of a row, to Value. The result's Number is 1 if that is news
 	AddScore // Value, to that of a row
 	AddEntry // to a stream, by the packed XADD in Value. The result's Old is its reply
-	Select   // by the query in Value, whose keys the Reads before it have found. The result's Old is what it gives
+	Select   // by the query in Value, whose keys the Reads before it have found. The result's Old is what it gives. If that is nothing, the next Delta ops change nothing
 	Remove   // what a Select would give. If that is anything, the next Delta ops change nothing
 	OnStream // like AddEntry, for any other command. If that is refused, the next Delta ops change nothing
 	Gather   // what a Select would give, in the place of the key's value. The result's Number is the count
@@ -74,12 +74,14 @@ const (
 
 	Declare // a key that the next Script may read and write
 	Script  // on the keys of the Delta ops before it; see script.go. It only reads unless it is Derived. The result's Old is its reply
+
+	Push // items to a list; see collection.Push. The result's Number is its length. If the key has another type, the next Delta ops change nothing
 	kinds
 )
 
 // ChangesValue reports whether an Op of this kind can give its key another value.
 func (k Kind) ChangesValue() bool {
-	return k <= Restore || k == Fill || k == Expire || k.Edits() || k == Copy || k.MovesStock() || k >= Open && k <= Gather && k != Select || k == Declare
+	return k <= Restore || k == Fill || k == Expire || k.Edits() || k == Copy || k.MovesStock() || k >= Open && k <= Gather && k != Select || k == Declare || k == Push
 }
 
 // Plain reports whether an Op of this kind needs nothing but its key's state.
@@ -161,7 +163,7 @@ func (op *Op) Check() error {
 	switch {
 	case !keyFits(op.Key):
 		return ErrKeyTooLong
-	case (len(op.Value) > MaxValueBytes || len(op.Match) > MaxValueBytes && op.Kind != Guard) && op.Kind != Script:
+	case (len(op.Value) > MaxValueBytes || len(op.Match) > MaxValueBytes && op.Kind != Guard) && op.Kind != Script && op.Kind != Push:
 		return ErrValueTooLong
 	}
 	return nil

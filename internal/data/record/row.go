@@ -24,16 +24,17 @@ const (
 	TypeSet
 	TypeSortedSet
 	TypeStream
+	TypeList
 	Types // their number
 )
 
-var typeNames = [Types]string{"string", "hash", "set", "zset", "stream"}
+var typeNames = [Types]string{"string", "hash", "set", "zset", "stream", "list"}
 
 // String is the name that Redis gives t.
 func (t Type) String() string { return typeNames[t] }
 
 // HasValues reports whether the members of a collection have more than a name and a score.
-func (t Type) HasValues() bool { return t == TypeHash || t == TypeStream }
+func (t Type) HasValues() bool { return t == TypeHash || t == TypeStream || t == TypeList }
 
 func (t Type) isSet() bool { return t == TypeSet || t == TypeSortedSet }
 

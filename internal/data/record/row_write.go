@@ -167,7 +167,7 @@ func OpenOp(t Type, key []byte, rows int) Op {
 	return Op{Kind: Open, Key: key, Value: typeBytes[t : t+1], Delta: int64(rows) + 1}
 }
 
-var typeBytes = []byte{0, 1, 2, 3, 4}
+var typeBytes = []byte{0, 1, 2, 3, 4, 5}
 
 // Until has an Open give a deadline to its key, if that has no value.
 func (op *Op) Until(rule Timing, time int64) {

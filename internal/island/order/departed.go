@@ -72,7 +72,7 @@ func (s *sequencer) spareMembers(st *step) {
 	}
 	stays := map[string][]byte{}
 	for _, member := range remade {
-		stays[member.Name] = rowValue(head.Type, member)
+		stays[member.Name] = member.RowValue(head.Type)
 	}
 	for name := range s.draftOf(st.op.Key, &head).From("") {
 		if looked >= min(MaxMovedMembers, s.spareWork(workSteps)/2) {

@@ -109,7 +109,7 @@ func changing(ops []record.Op) iter.Seq[*record.Op] {
 }
 
 // mayCreate reports whether op can make a collection of a missing key.
-func mayCreate(op *record.Op) bool { return op.Kind == record.Open || op.Kind.ForStream() }
+func mayCreate(op *record.Op) bool { return op.Kind == record.Open || op.Kind.PicksRows() }
 
 // mayEndCounts reports whether op can leave what later increments cannot count on: a collection, or a value that expires.
 func mayEndCounts(op *record.Op) bool {

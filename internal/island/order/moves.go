@@ -85,9 +85,9 @@ func (m *ownMoves) check(ops []record.Op) {
 	}
 }
 
-// kindAtNode allows for the rows of a stream, which only the host sees.
+// kindAtNode allows for the rows of a stream or a list, which only the host sees.
 func kindAtNode(op *record.Op) record.Kind {
-	if op.Kind.ForStream() {
+	if op.Kind.PicksRows() {
 		return record.Set
 	}
 	return op.Kind

@@ -104,6 +104,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		}
 	}
 	counting := new(record.Counting)
+	s.lines.unserved = false
 	for i := range steps {
 		switch st := &steps[i]; v {
 		case record.Ran:
@@ -122,6 +123,9 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		if s.overflows() {
 			return false
 		}
+	}
+	if s.lines.unserved {
+		s.results[at] = verdict(record.StillWaiting)
 	}
 	if done, ran := record.DoneBy(g.op, s.results[at:], s.stamp); ran && v == record.Ran {
 		counting.Into(&done, s.builder.Next().Seq)

@@ -78,6 +78,8 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 	each := workSteps
 	if q.By == collection.Stream {
 		q.Start, each = s.clock.Now, streamSteps
+	} else if q.By == collection.Equal { // it looks at values
+		each = streamSteps
 	}
 	most := s.spareWork(each)
 	budget := collection.Budget{Work: most, Bytes: bytes, Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
@@ -121,7 +123,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 // runQuery runs a Select, a Remove or a Gather.
 func (s *sequencer) runQuery(st *step) record.Result {
 	r := wire.NewReader(st.op.Value)
-	q, room := collection.ReadQuery(r), maxMovedBytes
+	q, waiter, room := collection.ReadQuery(r), collection.ReadWaiter(r), maxMovedBytes
 	if s.add(st.op.Key, s.living(st).Clone(), nil); q == nil || r.Done() != nil {
 		return record.Result{Status: record.OtherType}
 	}
@@ -130,11 +132,18 @@ func (s *sequencer) runQuery(st *step) record.Result {
 		room = MaxToldBytes
 	}
 	found := s.query(st, q, room)
+	var turn int64
+	if found != nil && waiter != nil {
+		turn = s.takeTurn(q, waiter, found)
+	}
 	if found == nil || found.Status == collection.WrongType {
 		s.unmet = st.op.Delta
 		return record.Result{Status: record.OtherType}
 	}
 	result := record.Result{Status: record.Skipped, Existed: found.Exists, Number: found.Count}
+	if waiter != nil {
+		result.Number = turn
+	}
 	if tells || found.Status != collection.OK {
 		result.Old = found.Append(nil)
 	}
@@ -142,8 +151,13 @@ func (s *sequencer) runQuery(st *step) record.Result {
 	case st.op.Kind == record.Gather && found.Status == collection.OK:
 		result.Status = s.replaceMembers(st, q.Type, found.Members, 0).Status
 	case st.op.Kind == record.Remove && len(found.Members) > 0:
-		s.writeMembers(st, record.OpenOp(q.Type, st.op.Key, 0), record.Del, found.Members)
+		if s.writeMembers(st, record.OpenOp(q.Type, st.op.Key, 0), record.Del, found.Members); q.Type == record.TypeList {
+			s.opened.event = q.RemovalEvent() - record.RightPushed
+		}
+		s.closeRows()
 		result.Status, s.unmet = record.Applied, st.op.Delta
+	case st.op.Kind == record.Select && len(found.Members) == 0:
+		s.unmet = st.op.Delta
 	}
 	return result
 }
@@ -169,10 +183,11 @@ func (s *sequencer) replaceMembers(st *step, t record.Type, members []collection
 		open.Until(record.At, deadline)
 	}
 	s.writeMembers(st, open, record.Set, members)
+	s.closeRows()
 	return record.Result{}
 }
 
-// writeMembers sets or deletes some rows of a step's key.
+// writeMembers sets or deletes some rows of a step's key, and leaves that open.
 func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, members []collection.Member) {
 	if s.turns.late {
 		return
@@ -180,16 +195,7 @@ func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, mem
 	open.Several = st.op.Several || kind == record.Set
 	s.openRows(&step{op: open, writer: st.writer, completed: st.completed})
 	for i := 0; i < len(members) && !s.turns.late && !s.overflows(); i++ {
-		op := record.Op{Kind: kind, Key: record.AppendRowKey(nil, open.Opens(), open.Key, members[i].Name), Value: rowValue(open.Opens(), members[i])}
+		op := record.Op{Kind: kind, Key: record.AppendRowKey(nil, open.Opens(), open.Key, members[i].Name), Value: members[i].RowValue(open.Opens())}
 		s.moveRow(&step{op: op, writer: st.writer, unnamed: kind == record.Set})
 	}
-	s.closeRows()
-}
-
-// rowValue is what a member's row holds.
-func rowValue(t record.Type, member collection.Member) []byte {
-	if t == record.TypeSortedSet {
-		return record.AppendScore(nil, member.Score)
-	}
-	return member.Value
 }

@@ -1,6 +1,9 @@
 package order
 
-import "atoll/internal/data/record"
+import (
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+)
 
 // A Shortage says how short of room a full store is. Each refuses all that the ones before it do.
 type Shortage uint8
@@ -38,6 +41,9 @@ func (s *sequencer) refusedFrom(st *step) Shortage {
 		return noShortage
 	case record.AddEntry: // and so does this
 		return NoValues
+	case record.Push: // a move may pass the limit, so that a queue can be drained
+		p, _ := collection.ReadPush(op.Value)
+		return growthUnless(len(p.Items) == 0, Overfull)
 	case record.Expire, record.Take, record.Reclaim:
 		return OnlyDeletes
 	case record.Adopt:

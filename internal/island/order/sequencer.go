@@ -39,6 +39,7 @@ type sequencer struct {
 	indexes    map[string]*draftIndex
 	fetches    fetches
 	showing    showing
+	lines      lines
 
 	streamEnds   map[string]*streamEnd
 	lanesUntil   time.Duration // see laneTime
@@ -318,6 +319,8 @@ func (s *sequencer) run(st *step) record.Result {
 		return s.runQuery(st)
 	case record.AddEntry, record.OnStream:
 		return s.runOnStream(st)
+	case record.Push:
+		return s.push(st)
 	case record.Tidy:
 		return s.tidyHead(st)
 	case record.Append, record.SetRange, record.AddFloat, record.SetScore, record.AddScore:

@@ -186,7 +186,7 @@ func (f *Front) rowFloor(j *job) (floor frontier.Frontier) {
 	var shown shownRows
 	for i := range j.ops {
 		op := &j.ops[i]
-		if !record.IsRow(op.Key) && !usesOtherRows(op) || op.Kind == record.AddEntry && stream.OnlyAdds(op.Value) || order.IsGift(op) { // a new entry replaces none
+		if !record.IsRow(op.Key) && !usesOtherRows(op) || op.Kind == record.AddEntry && stream.OnlyAdds(op.Value) || op.Kind == record.Push || order.IsGift(op) { // a new entry or item replaces none
 			continue
 		}
 		if floor = union(floor, shown.of(&f.served, op.Key)); !record.IsRow(op.Key) || op.Kind == record.Del { // which may end the collection

@@ -8,7 +8,7 @@ import (
 // A glimpse has at most so many members, and fewer if they take over glimpseBytes.
 const glimpseMembers, glimpseBytes = 1000, 512 << 10
 
-// Glimpse gives the first members of a hash, set or sorted set, whatever writes the copy may lack. Count is that of all.
+// Glimpse gives the first members of a hash, set, sorted set or list, whatever writes the copy may lack. Count is that of all.
 // It gives nil for any other key, and for one that is in the middle of a change.
 func (s *Store) Glimpse(t record.Type, key []byte) *collection.Found {
 	if t == record.TypeString || t == record.TypeStream {

@@ -1,0 +1,90 @@
+package order
+
+import (
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+)
+
+// A list is read, and its items are removed, by queries. Only a new place needs more, since the host chooses it.
+
+// push runs a Push. The ops before it have found any item that it goes by.
+func (s *sequencer) push(st *step) record.Result {
+	open := *st
+	open.op = record.OpenOp(record.TypeList, st.op.Key, 0)
+	open.op.Several = st.op.Several
+	result, o := s.openRows(&open), &s.opened
+	defer s.closeRows()
+	p, ok := collection.ReadPush(st.op.Value)
+	found := s.lastFound(st)
+	if !ok || result.Status != record.Applied || found == nil && (p.Where > collection.Left || len(p.Items) == 0) {
+		s.unmet = st.op.Delta
+		return record.Result{Status: record.OtherType}
+	}
+	if len(p.Items) == 0 {
+		p.Items = [][]byte{found.Value}
+	}
+	list := new(collection.Index)
+	if o.head.Exists {
+		if s.wholeness(st.op.Key, &o.head) == merging { // only the length depends on that
+			s.preferWhole(st.op.Key, o.state)
+		}
+		list = s.draftOf(st.op.Key, &o.head).Index
+	}
+	if s.stopped() || !s.payFor(0, workSteps, len(p.Items)) {
+		return result
+	}
+	s.lastUntil = max(s.lastUntil, len(s.results)+1) // no other write has had its rows
+	if result.Number = int64(list.Len() + len(p.Items)); p.Where == collection.Over {
+		s.putItem(st, found.Name, p.Items[0])
+	} else {
+		s.placeItems(st, p, list, found)
+	}
+	o.event = p.Where.Event() - record.RightPushed
+	return result
+}
+
+// lastFound is the first member that the op before a Derived one has found, or nil.
+func (s *sequencer) lastFound(st *step) *collection.Member {
+	if st.op.Cond != record.Derived || len(s.results) == 0 {
+		return nil
+	}
+	found := collection.ReadFound(wire.NewReader(s.results[len(s.results)-1].Old))
+	if found == nil || len(found.Members) == 0 {
+		return nil
+	}
+	return &found.Members[0]
+}
+
+// placeItems stamps each place above all that the head knows of. So an item goes beyond those that a merge has yet to bring.
+func (s *sequencer) placeItems(st *step, p collection.Push, list *collection.Index, pivot *collection.Member) {
+	var before, after string
+	switch p.Where {
+	case collection.Right:
+		before = list.Before("")
+	case collection.Left:
+		after = list.After("")
+	case collection.Before:
+		before, after = list.Before(pivot.Name), pivot.Name
+	case collection.After:
+		before, after = pivot.Name, list.After(pivot.Name)
+	}
+	o, left := &s.opened, p.Where == collection.Left
+	o.stamp = o.head.StampAbove(record.TypeList, record.Write{Dot: s.builder.Next(), Stamp: o.stamp})
+	for i := 0; i < len(p.Items) && !s.stopped(); i++ {
+		place, ok := collection.PlaceBetween(before, after, left, record.Write{Dot: s.builder.Next(), Stamp: o.stamp})
+		if !ok {
+			s.tooLarge()
+			return
+		}
+		if s.putItem(st, place, p.Items[i]); left {
+			after = place
+		} else {
+			before = place
+		}
+	}
+}
+
+func (s *sequencer) putItem(st *step, place string, item []byte) {
+	s.moveRow(&step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeList, st.op.Key, place), Value: item}, writer: st.writer})
+}

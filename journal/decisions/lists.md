@@ -1,0 +1,39 @@
+# Lists are rows named by their pushes
+
+**Problem.** No job queue ran: Celery, RQ, Sidekiq and Node-RED each failed at their first `LPUSH`. Lists had been refused because both sides of a split can pop one item, which `ZPOPMIN` and consumer groups already allowed. They had to come with no new merge rule.
+
+## The name of an item
+
+| Option | Verdict |
+|---|---|
+| An index, one past the list's end | Not built. Two islands give one name to two items, and a name that is used again meets the tomb of its last item. |
+| A sorted set of unique members, with the index for a score | A proxy did this in a field trial. It needs two trees, and a push needs the list's present end, so it would wait in each merge. |
+| The push's stamp and record, mirrored for the left end | Chosen. It is unique, never changes, and sorts both sides' pushes by time. |
+
+The head already has the highest rank of any item, and a push is stamped above that. So it goes beyond items that have yet to arrive, whatever the clocks say. `TestAListKeepsEveryPushEveryRemovalAndEachSidesOrder` covers that, with hosts whose clocks go back.
+
+A name is 28 bytes of text, so that exports and conflicts can show it. In binary it would be 20.
+
+`LINSERT` halves the room between two names, and appends the same tag. I first reused a neighbour's stem, which keeps a run of inserts at one spot short. But random inserts then grew by 28 bytes a level: 168 bytes after 111 inserts. With halving alone they stay under 68 after 3,000, and a run grows by a byte in four inserts. At 4 KiB, about 16,000 in a row, the insert is refused. Renaming the neighbours would end that, but a pop on the other side of a split would then miss its item.
+
+## One new op
+
+Pops, `LREM` and `LTRIM` are the `Remove` that sorted sets use, so they wait for a merge and show their rows in the same way. `Push` is the only new kind. `LSET`, `LINSERT` and `LMOVE` are a `Select`, and a `Push` that goes by what that has found.
+
+`LMOVE` pushes before it removes. The other order ends the life of a list of one item that is turned, and its deadline with it.
+
+## Blocked clients
+
+| Option | Verdict |
+|---|---|
+| The host pops for a waiter as soon as an item comes | Not built. It cannot know that the client is still there, so each closed client and crashed node would swallow a job. |
+| Every client tries at each notice, as a stream's readers do | Not built. The nearest node always wins, and a push costs a write for each idle worker. |
+| Each client tries for itself, and the host only says whose turn it is | Chosen. |
+
+The host's lines are in memory, and a wrong one costs only a wait or a turn. The host gives out the places, since a far node's clock is behind by its way from the host.
+
+A line that is strictly served one by one would give one job for each round trip of its farthest client. So those ahead have the first pick for 0.1 s, and after that only have items kept for them. Newcomers skip the first rule, or busy workers would keep each other in a queue.
+
+I also thought of letting the third in line take the third item at once. A client of a crashed node would then pin the oldest item while later ones pass, and a single worker would get its jobs out of order.
+
+A client can close while its pop is on its way. The node then sends the reply's first byte, as it does for other writes, which tells a closed client from one that has only closed its sending side. It puts the item back under its old name.

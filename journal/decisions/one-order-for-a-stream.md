@@ -50,7 +50,7 @@ If the host lacks some of that, the entry goes in a run that waits, and is joine
 - A run that is ready stays so. The other side's trim can come ahead of its backlog, and leave no trace of a run's end. A run's row now lists the records that its host had.
 - A host knows which records it has. A parcel's rows are in its store a moment before they count as held. A join from that moment passed for ready on keepers without them, and five recorded readers skipped entries. Such a row now lists none.
 - A gap in a run's numbers is a missing entry. It may be a removed one, which the lanes still list.
-- A keeper that is not merging has its host's run with no gap. It can skip part of the feed while an `XADD` is on its way, and a split then strands that entry in no lane. The simulator found it, on seed 10. A host that lacks records now looks at who wrote such entries, and past 256 of them it waits anyway. A reader gets nil for the stranded entry until the next is added, and an app that moves to another node is not covered.
+- A keeper that is not merging has its host's run with no gap. It can skip part of the feed while an `XADD` is on its way, and a split then strands that entry in no lane. The simulator found it, on seed 10. A host that lacks records now looks at who wrote such entries, and past 256 of them it waits anyway. [Readers do the same now](../bugs/stranded-entry-gave-nil.md).
 - A reader in a waiting run has asked for the detour. One from `0` could begin there before the join.
 
 ## What a reader sees in a merge

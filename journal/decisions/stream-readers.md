@@ -83,7 +83,9 @@ So two streams that began apart get the longer deadline at their merge, and not 
 - The host's work on an `XADD` was not timed on a quiet machine.
 - While a split holds some of a stream's records back, each `XADD` reads the graph.
 
-## Left
+## A reader that crosses to an ended stream
+
+This was left, and has been [fixed by the last option](../bugs/reader-crossed-to-an-ended-stream.md).
 
 A reader that crosses a split to a side which has since deleted the stream, or let it expire, is not warned. Its ID is unknown there, and older than that stream's end, just as a reader's of that side is. It begins anew, and after the merge gets again the entries that its old side had added in the split.
 

@@ -110,7 +110,7 @@ const shortWork = 2048
 func (c *conn) selectFrom(s *store.Store, k *call, gate *fresh.Gate, tear *fresh.Tear) (settled bool) {
 	var budget collection.Budget
 	within := func(work, bytes int) bool {
-		budget = collection.Budget{Work: work, Bytes: bytes, Seed: rand.Uint64(), Parted: gate.Parts(c.server.backend.Seen()), Coming: gate.Coming()}
+		budget = collection.Budget{Work: work, Bytes: bytes, Seed: rand.Uint64(), Parted: gate.Parts(c.server.backend.Seen()), Coming: gate.Coming(), Here: gate.Here}
 		c.fetched.infos = s.Select(k.cmd.keysOf(k.args), k.picks.queries, &budget, tear.Witness())
 		return budget.Work >= 0 && budget.Bytes >= 0 && !budget.Cramped
 	}

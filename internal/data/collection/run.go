@@ -22,7 +22,8 @@ type Budget struct {
 	Seed        uint64 // for Random
 	// Parted may be nil. It reports whether a keeper's copy may lack one of the ties of a key's state.
 	Parted func(key []byte, state record.State) bool
-	Coming frontier.Frontier // the records that a merge is bringing to that copy
+	Coming frontier.Frontier        // the records that a merge is bringing to that copy
+	Here   func(record.Writer) bool // a node is in its island. It may be nil
 }
 
 // A View is a key as a Query sees it.

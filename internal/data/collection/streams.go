@@ -16,7 +16,14 @@ func (v *View) Stream(key []byte, b *Budget, now int64) *stream.Rows {
 	if !v.Exists {
 		return rows
 	}
-	rows.EndedAt, rows.Live = v.Head.StreamEndedAt(), v.Head.Live
+	rows.EndedAt, rows.Ended, rows.Live = v.Head.StreamEndedAt(), v.Head.RunEnds(), v.Head.Live
+	if rows.Apart = v.Lacks != nil; rows.Apart && b.Here != nil {
+		rows.FromHere = func(name string) bool {
+			row := v.Row(name)
+			node, by := row.Writer(), row.SetBy()
+			return node != 0 && b.Here(node) && !v.lacks(frontier.Of(frontier.Range{Origin: by.Origin, First: by.Seq, Last: by.Seq}))
+		}
+	}
 	if renewed := v.Head.Renewed(); len(renewed) > 0 {
 		rows.HasComeBack = func(name string) bool {
 			return slices.ContainsFunc(v.Head.Judge(record.TypeStream, v.Row(name), nil).Lives, func(birth frontier.Dot) bool { return slices.Contains(renewed, birth) })

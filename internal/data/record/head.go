@@ -24,6 +24,7 @@ type facts struct {
 	lives         []headLife // no two share a birth
 	removals      []removal
 	streamEndedAt int64
+	runEnds       RunEnds
 	before        oldFacts
 }
 

@@ -11,7 +11,7 @@ import (
 //
 //	value   = headMark, role, and for a head: word, origins, tops, lives, removals, and any from before format 8
 //	word    = event, flags, the step's count; by the flags: its log, and deadline, setting, due
-//	tops    = top, its signer, pins, a bit for each type that has a top, any end of a stream, and those tops, each with a signer unless it is top
+//	tops    = top, its signer, pins, a bit for each type that has a top, any end of a stream and of its runs, and those tops, each with a signer unless it is top
 //	life    = kind, flags, births, signer, records, latest, wrote; by the flags: timers, passed, pinned, notice, idle, adopts
 //	removal = kind, form, dot, signer, lives, held, lacked, under, again, any retimes
 //
@@ -95,8 +95,8 @@ const (
 // removalHasRetimes is a bit of a removal's form.
 const removalHasRetimes = 1 << 7
 
-// hasStreamEnd is above the bits of the types, with room for more of those.
-const hasStreamEnd = 1 << 6
+// These are above the bits of the types, with room for more of those.
+const hasStreamEnd, hasRunEnds = 1 << 6, 1 << 7
 
 // A headCoder writes or reads the value of one head.
 type headCoder struct {
@@ -206,9 +206,12 @@ func (c *headCoder) appendTops(b []byte, f *facts) []byte {
 	for t, top := range f.tops {
 		present |= flag(top != rank{}, 1<<t)
 	}
-	b = wire.AppendUint(b, present|flag(f.streamEndedAt != 0, hasStreamEnd))
+	b = wire.AppendUint(b, present|flag(f.streamEndedAt != 0, hasStreamEnd)|flag(!f.runEnds.isZero(), hasRunEnds))
 	if f.streamEndedAt != 0 {
 		b = wire.AppendInt(b, f.streamEndedAt)
+	}
+	if !f.runEnds.isZero() {
+		b = f.runEnds.append(b, c.stamp)
 	}
 	for t, top := range f.tops {
 		if top != (rank{}) {
@@ -231,6 +234,9 @@ func (c *headCoder) readTops(r *wire.Reader, f *facts) {
 	present := r.Uint()
 	if present&hasStreamEnd != 0 {
 		f.streamEndedAt = r.Int()
+	}
+	if present&hasRunEnds != 0 {
+		f.runEnds = readRunEnds(r, c.stamp)
 	}
 	for t := range f.tops {
 		if present&(1<<t) != 0 {

@@ -168,7 +168,7 @@ func (l *headLife) fuse(other *headLife) {
 
 // join takes in those of a concurrent head. f must have slices of its own.
 func (f *facts) join(other *facts) {
-	f.streamEndedAt = max(f.streamEndedAt, other.streamEndedAt)
+	f.streamEndedAt, f.runEnds = max(f.streamEndedAt, other.streamEndedAt), f.runEnds.join(other.runEnds)
 	for t := range f.tops {
 		f.raiseType(Type(t), other.tops[t], other.topsBy[t])
 	}

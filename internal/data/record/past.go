@@ -58,6 +58,9 @@ func (s State) SetAt() int64 {
 // SetBy is the Set or Del under the value of s, or the zero Dot.
 func (s State) SetBy() frontier.Dot { return s.winner().base.dot }
 
+// Writer is that of the write which s shows, or 0.
+func (s State) Writer() Writer { return s.winner().Writer }
+
 // WrittenBy reports whether some writers made all the writes of s that no other has replaced.
 func (s State) WrittenBy(writers []Writer) bool {
 	return !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !slices.Contains(writers, a.Writer) })

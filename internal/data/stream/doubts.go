@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"atoll/internal/data/phrase"
+	"atoll/internal/data/record"
 )
 
 // An ID can fail to say which entries its reader has had. The reader is then told so, and how to go on.
@@ -39,10 +40,33 @@ func (s *stream) roots(at ID) (tags []uint64) {
 	return tags
 }
 
+// RunEnds gives the last ID of each run of a stream that is about to end, and of each replay.
+func RunEnds(rows *Rows) (ends []record.RunEnd) {
+	s := &stream{Rows: rows}
+	for _, r := range s.graph().all {
+		ends = append(ends, r.last.asEnd())
+	}
+	for name := range s.under(lateRow, "") {
+		ends = append(ends, named(name).numbered(maxNumber).asEnd())
+	}
+	return ends
+}
+
+func (a ID) asEnd() record.RunEnd {
+	return record.RunEnd{Tag: a.tag(), Number: a.number(), At: int64(a.ms)}
+}
+
+// mayBeForeign takes an ID from before an earlier stream's end. It reports whether another island may have given that, and still have its entries.
+func (s *stream) mayBeForeign(cursor ID) bool {
+	return s.Apart && !s.Ended.Has(cursor.asEnd())
+}
+
 // hasHadNone reports whether the reader of an unknown ID is sure to have had no entry that is here, and none that is still to come.
 // ended says that a stream has been deleted, or has expired, since that ID's time.
 func (s *stream) hasHadNone(cursor ID, ended bool) bool {
-	if !ended {
+	if ended && s.mayBeForeign(cursor) {
+		return false
+	} else if !ended {
 		oldest, _ := s.oldest()
 		return oldest.after(cursor) && s.beginsAfter(cursor)
 	}
@@ -105,12 +129,17 @@ func (s *stream) splitRefusal(end ID) string {
 			return s.acrossSplit(way.String() + " to get this side's first")
 		}
 	}
+	if slices.ContainsFunc(s.graph().all, s.strandsAny) { // this side has added none since, so there is nothing to go on to
+		return s.untilMerge()
+	}
 	return ""
 }
 
-func (s *stream) acrossSplit(way string) string {
-	return "STALE entries of '" + string(s.Key) + "' " + phrase.AcrossASplit + ". Wait for the merge, or go on from " + way
+func (s *stream) untilMerge() string {
+	return "STALE entries of '" + string(s.Key) + "' " + phrase.AcrossASplit + ". Wait for the merge"
 }
+
+func (s *stream) acrossSplit(way string) string { return s.untilMerge() + ", or go on from " + way }
 
 // withholds reports whether the copy has entries that a reader at the end of its way has yet to be led to.
 // The other side's do not count if a split keeps them from their place, since each side of one serves what it has.
@@ -131,6 +160,6 @@ func (s *stream) withholds(end ID) bool {
 			had = s.lastUpTo(r.start.tag(), end)
 		}
 		id, has := first(s.inRun(had))
-		return has && (s.Merges || s.holdsUpTo(id) || s.holdsRunUpTo(id) && s.hasOpenLane(r))
+		return has && (s.Merges || s.holdsUpTo(id) || s.holdsRunUpTo(id) && s.hasOpenLane(r) || !s.awaitsRows(end) && s.strandsAny(r))
 	})
 }

@@ -278,11 +278,11 @@ func (s *stream) locate(cursor ID) (_ ID, isPlace, isSure bool) {
 	case !s.whole() && (known || s.mintedHere(cursor)): // its run may be on its way
 		return cursor, true, true
 	case known: // it is past the last if its reader has crossed a split, or the stream is from a backup
-		return earlier(cursor, last), true, cursor.number() <= last.number() || ended
+		return earlier(cursor, last), true, cursor.number() <= last.number() || ended && !s.mayBeForeign(cursor)
 	case s.has(lateRow+cursor.numbered(0).name()) || s.has(runRow+cursor.name()):
 		return cursor, true, true
 	case s.graph().byTag[cursor.tag()] != nil:
-		return s.runs.byTag[cursor.tag()].start, true, ended
+		return s.runs.byTag[cursor.tag()].start, true, ended && !s.mayBeForeign(cursor)
 	case s.mintedHere(cursor) && (ended || s.runs.top.after(cursor)):
 		return ID{}, false, s.hasHadNone(cursor, ended)
 	case s.mintedHere(cursor) && s.EndedAt > 0: // an ID can be ahead of the clock, and so past the end of its stream

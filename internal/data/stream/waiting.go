@@ -18,14 +18,14 @@ type Side struct {
 	Past  frontier.Frontier     // the records that its node has, or has been shown
 	Away  bool                  // a split keeps some of those from the host
 	Lacks frontier.Frontier     // records whose rows the host has, and its keeper may not
-	Wrote func(row string) bool // through its node. It may be nil
+	Wrote func(row string) bool // through a node that it has used. It may be nil
 }
 
 // endForEntry is the end of the run to which an XADD adds. It sets InLane.
 func (s *stream) endForEntry() ID {
-	stranded, unsure := s.strandedLogs()
+	stranded := s.strandedLogs()
 	s.Side.Past = s.Side.Past.Union(stranded) // so that a group waits too
-	r, waits := s.mainRun(), len(stranded) > 0 || unsure || s.lacksEntries() || s.isHeldBack()
+	r, waits := s.mainRun(), len(stranded) > 0 || s.lacksEntries() || s.isHeldBack()
 	s.InLane = waits || len(s.Side.Lacks) > 0
 	end, ok := s.endOf(r)
 	if ok && r.waits == waits && s.mayGoOn(r, end) {
@@ -79,34 +79,39 @@ func (s *stream) lacksEntries() bool {
 	return s.Side.Away || s.Behind && (s.Coming(tailRow) || slices.ContainsFunc(s.graph().all, func(r *run) bool { return !s.holdsAll(r) }))
 }
 
-// maxStranded bounds the entries that strandedLogs looks at. Past that it is unsure.
+// maxStranded bounds the entries of a run that stranded looks at. Past that it must assume one.
 const maxStranded = 256
 
-// strandedLogs gives the stream's records in the logs with an entry of the app's node that is here, but behind a gap and in no lane.
-// Its keeper may have skipped part of the feed while that XADD was on its way, and a split have left the gap open.
-func (s *stream) strandedLogs() (records frontier.Frontier, unsure bool) {
-	if s.whole() || s.Side.Wrote == nil {
-		return nil, false
+// stranded finds an entry of this side's apps that is here, but behind a gap and in no lane.
+// Their keeper may have skipped part of the feed while that XADD was on its way, and a split have left the gap open.
+func (s *stream) stranded(r *run) (_ ID, found bool) {
+	from, looked := beforeRun(r.start.tag()), 0
+	if s.whole() || s.FromHere == nil || s.hasLanes(from.tag()) {
+		return ID{}, false
+	} else if r.ready {
+		from = later(from, s.reach(r))
 	}
-	looked := 0
-	for _, r := range s.graph().all {
-		from := beforeRun(r.start.tag())
-		if r.ready {
-			from = later(from, s.reach(r))
-		}
-		if s.hasLanes(from.tag()) {
-			continue
-		}
-		for id := range s.inRun(from) {
-			if looked++; looked > maxStranded {
-				return records, true
-			} else if s.Side.Wrote(id.name()) {
-				records = records.Union(s.Live.Intersect(frontier.Of(frontier.Range{Origin: s.SetBy(id.name()).Origin, First: 1, Last: math.MaxInt64})))
-				break
-			}
+	for id := range s.inRun(from) {
+		if looked++; looked > maxStranded || s.FromHere(id.name()) || s.Side.Wrote != nil && s.Side.Wrote(id.name()) {
+			return id, true
 		}
 	}
-	return records, false
+	return ID{}, false
+}
+
+func (s *stream) strandsAny(r *run) bool {
+	_, found := s.stranded(r)
+	return found
+}
+
+// strandedLogs gives the stream's records in the logs that have such an entry.
+func (s *stream) strandedLogs() (records frontier.Frontier) {
+	for i := 0; !s.whole() && i < len(s.graph().all); i++ {
+		if id, found := s.stranded(s.runs.all[i]); found {
+			records = records.Union(s.Live.Intersect(frontier.Of(frontier.Range{Origin: s.SetBy(id.name()).Origin, First: 1, Last: math.MaxInt64})))
+		}
+	}
+	return records
 }
 
 // isHeldBack reports whether the copy has entries that its own side may have added, and that come after some which it lacks.

@@ -2,8 +2,11 @@ package fresh
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/mesh/view"
 	"atoll/internal/storage/store"
 )
 
@@ -20,6 +23,8 @@ type Gate struct {
 	split  bool              // absent nodes may have records that nobody here has heard of
 	known  frontier.Frontier // what the copy has, is sent, or was to get in a merge, and what is lost
 	lost   frontier.Frontier // see losses
+
+	island *atomic.Pointer[view.View] // its lease's
 }
 
 func (g *Gate) equal(h *Gate) bool {
@@ -34,6 +39,11 @@ func (g *Gate) Late() frontier.Frontier {
 		return nil
 	}
 	return g.late
+}
+
+// Here reports whether a node is in the copy's island.
+func (g *Gate) Here(node record.Writer) bool {
+	return g == nil || slices.ContainsFunc(g.island.Load().Members, func(m *view.Advert) bool { return record.WriterOf(m.ID) == node })
 }
 
 // Bars reports whether a read of keys, and perhaps of their histories, would miss a write with no excuse.
@@ -83,11 +93,12 @@ func (l *Lease) Gate() *Gate { return l.gate.Load() }
 // setGate must come before the copy shows what the new Gate is about.
 func (l *Lease) setGate(b *Barrier, held frontier.Frontier) {
 	var g *Gate
+	l.island.Store(b.absent.view)
 	// A keeper that lacks the followed epoch's records serves all keys through another, so their list waits for a split.
 	if listed := l.lists.Records().Minus(held).Minus(b.opening.Own()); len(listed)+len(l.holes) > 0 || b.parted() {
 		late := listed.Intersect(b.Unexcused()).Minus(b.waived)
 		g = &Gate{l.lists, listed, late, l.holes.Intersect(b.reach), l.holes.Minus(b.reach).Minus(b.exempt), b.parted(),
-			held.Union(b.opening.Own()).Union(b.unmerged()).Union(b.Lost()), b.Lost()}
+			held.Union(b.opening.Own()).Union(b.unmerged()).Union(b.Lost()), b.Lost(), &l.island}
 	}
 	if !g.equal(l.Gate()) {
 		l.gate.Store(g)

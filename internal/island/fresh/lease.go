@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/mesh/view"
 )
 
 const (
@@ -26,6 +27,7 @@ type Lease struct {
 	heardAt atomic.Int64  // see Heard
 	tears   atomic.Uint64 // odd while the copy is not intact
 	gate    atomic.Pointer[Gate]
+	island  atomic.Pointer[view.View]
 
 	begunAt     time.Duration // of the copy
 	keptUpAt    time.Duration // when it last had all that its island had

@@ -18,7 +18,7 @@ func (s *sequencer) overHead(st *step, state record.State) record.State {
 	state = s.withMembers(st, state)
 	if record.Due(s.livingHead.Due(), s.clock.Now) {
 		s.turns.inherit(st.op.Key, state)
-		state = s.livingHead.Ended(state, s.clock, s.builder.Next())
+		state = s.endingRuns(st, &s.livingHead).Ended(state, s.clock, s.builder.Next())
 		s.add(st.op.Key, state, nil)
 		state = s.withMembers(st, state)
 	}
@@ -134,7 +134,7 @@ func (s *sequencer) restoreOverHead(st *step, state record.State) record.Result 
 // removed is the state that the next record makes, if that deletes a collection.
 func (s *sequencer) removed(st *step, state record.State, head *record.Head, w record.Write) (next record.State, hidden []record.Sibling) {
 	if head.Type == record.TypeStream {
-		head = head.DeletingStream(stream.LatestTime(s.draftOf(st.op.Key, head).Index))
+		head = s.endingRuns(st, head).DeletingStream(stream.LatestTime(s.draftOf(st.op.Key, head).Index))
 	}
 	unheld := s.unheld(st.op.Key, head)
 	s.archiveBuried(st.op.Key, head, unheld)

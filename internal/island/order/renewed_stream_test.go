@@ -3,9 +3,11 @@ package order
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
 )
 
@@ -143,5 +145,56 @@ func TestNoReaderMissesAnEntryOfAStreamThatExpires(t *testing.T) {
 		if missed, repeated, _ := readersOf(strings.Join(steps, "; ")); missed+repeated > 0 {
 			t.Errorf("%s: %d are missed, and %d readers got one again", strings.Join(steps, "; "), missed, repeated)
 		}
+	}
+}
+
+// The side's own reader has an ID from the same time, which is just as unknown.
+func TestAReaderThatCrossesToASideWhoseStreamHasEndedIsWarned(t *testing.T) {
+	for _, end := range []record.Op{{Kind: record.Del, Key: mergedKey}, {Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1}} {
+		for variant := range 4 {
+			sites, from := newLogSites(2), variant%2 // the first goes on with its run, and the second begins one
+			crossing, own, other := follower{got: map[string]int{}}, follower{got: map[string]int{}}, sites[1-from]
+			if variant < 2 {
+				sites[0].write("XADD k * n both")
+				sites[1].merge(sites[0].site)
+			}
+			sites[from].write("XADD k * n first")
+			sites[from].do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 9999})
+			crossing.read(sites[from], 0)
+			for n := range 2 {
+				other.write("XADD k * n %d", n)
+				own.read(other, 0)
+				other.do(end)
+			}
+			other.write("XADD k * n new")
+			crossing.read(other, 0)
+			if own.read(other, 0); own.warned || own.got["new"] != 1 {
+				t.Errorf("the side's own reader got %v; it was warned: %v", own.got, own.warned)
+			}
+			other.merge(sites[from].site)
+			other.tidy()
+			for crossing.read(other, 0) {
+			}
+			if crossing.repeatedInSilence || crossing.got["new"] == 0 {
+				t.Errorf("after a %v, the reader from site %d got %v; it was warned: %v", end.Kind, from, crossing.got, crossing.warned)
+			}
+		}
+	}
+}
+
+// The head has forgotten the run of the reader's ID. With no node away, no other island can have given that.
+func TestAReaderThatIsManyStreamsBehindIsWarnedOnlyInASplit(t *testing.T) {
+	s, reader := newLogSites(1)[0], follower{got: map[string]int{}}
+	for n := range 20 {
+		if s.write("XADD k * n old"); n == 0 {
+			reader.read(s, 0)
+		}
+		s.do(record.Op{Kind: record.Del, Key: mergedKey})
+	}
+	s.write("XADD k * n new")
+	inSplit := s.read("XREAD STREAMS k %s", reader.cursor)
+	whole := s.askWithin(&collection.Budget{}, "XREAD STREAMS k "+reader.cursor)
+	if got := worded(whole.Encode()); !slices.Contains(got, "new") || !wayOn.MatchString(strings.Join(inSplit, " ")) {
+		t.Errorf("it gets %v, and in a split %v", got, inSplit)
 	}
 }

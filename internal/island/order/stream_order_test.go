@@ -160,3 +160,39 @@ func TestAnEntryDoesNotGetAheadOfItsWritersBehindAGapInTheFeed(t *testing.T) {
 		t.Errorf("in the split and after it, a reader got %s", got)
 	}
 }
+
+// As above, but the app adds entry 4 through another node, or none at all.
+func TestAnEntryBehindAGapInTheFeedIsNotPassedOverInSilence(t *testing.T) {
+	for _, moves := range []bool{false, true} {
+		sites, reader := newLogSites(2), follower{got: map[string]int{}}
+		north, south := sites[0], sites[1]
+		south.Roll = wholeMesh{}
+		north.write("XGROUP CREATE k g 0 MKSTREAM")
+		north.write("XADD k * n 1")
+		south.merge(north.site)
+		reader.read(south, 0)
+		north.write("XADD k * n 2")
+		third := north.doSteps([]step{{op: streamOp("XADD k * n 3"), writer: 7}})
+		south.store.Apply(third)
+		south.held = south.held.Add(third.Range)
+		if moves {
+			south.doSteps([]step{{op: streamOp("XADD k * n 4"), writer: 8}})
+		}
+		south.tidy()
+		if reply := south.ask(nil, "XREAD STREAMS k %s", reader.cursor); !reply.Withheld {
+			t.Errorf("in the split a reader gets %v", worded(reply.Encode()))
+		}
+		if got := south.write("XREADGROUP GROUP g c STREAMS k >"); slices.Contains(got, "4") {
+			t.Errorf("in the split a group gets %v", got)
+		}
+		south.merge(north.site)
+		south.tidy()
+		var got []string
+		for _, value := range entriesIn(south.read("XREAD STREAMS k %s", reader.cursor)) {
+			got = append(got, value)
+		}
+		if want := []string{"2", "3", "4"}[:2+bit(moves)]; !slices.Equal(got, want) {
+			t.Errorf("after the merge a reader gets %v", got)
+		}
+	}
+}

@@ -1,11 +1,13 @@
 package order
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/session"
 	"atoll/internal/data/stream"
 )
 
@@ -112,6 +114,17 @@ func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (r
 	return result, outcome
 }
 
+// endingRuns is the head of a collection that is about to be removed, or to end. A host that lacks some rows vouches for no ID.
+func (s *sequencer) endingRuns(st *step, head *record.Head) *record.Head {
+	key := st.op.Key
+	if head.Type != record.TypeStream || !head.Exists || s.wholeness(key, head) != whole {
+		return head
+	}
+	v := s.viewOfStream(st, head, s.draftOf(key, head), whole)
+	ends := stream.RunEnds(v.Stream(key, &collection.Budget{Work: collection.MaxWork}, s.clock.Now))
+	return head.EndingRuns(ends, func(at int64) bool { return !s.Roll.MayTurnUp(0, at) })
+}
+
 // rowsOf gives those of the open stream, after all that has been ordered.
 func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *stream.Rows) {
 	key, draft, w := st.op.Key, &draftIndex{Index: new(collection.Index)}, whole
@@ -119,11 +132,14 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		draft, w = s.draftOf(key, &head), s.wholeness(key, &head)
 	}
 	v := s.viewOfStream(st, &head, draft, w)
-	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(streamSteps), Bytes: MaxToldBytes - s.told}, s.clock.Now)
+	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(streamSteps), Bytes: MaxToldBytes - s.told, Here: s.Roll.Here}, s.clock.Now)
 	if st.op.Kind == record.OnStream { // the later of two islands' deliveries wins, and that must be the session's next
 		rows.Now -= s.turns.pastTop(key)
 	}
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
+	if !rows.Apart && st.op.Kind == record.OnStream && rows.EndedAt > 0 {
+		rows.Apart = s.Roll.Missing() > 0
+	}
 	if w != whole { // and else a fetch has brought the rows of any that are coming
 		rows.Lacked = s.unindexed(key, &head, draft)
 	}
@@ -131,9 +147,7 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		if rows.Side = s.sideOf(st, &head, rows.Lacked); len(rows.Side.Lacks) > 0 {
 			s.lanesUntil = s.now + laneTime
 		}
-		if st.writer != 0 {
-			rows.Side.Wrote = func(name string) bool { return v.Row(name).WrittenBy([]record.Writer{st.writer}) }
-		}
+		rows.Side.Wrote = func(name string) bool { return s.hasUsed(st, v.Row(name).Writer()) }
 		rows.Merging = s.now < s.lanesUntil
 		rows.Loose = st.holding != nil || s.store.IsLoose(key)
 	}
@@ -175,6 +189,12 @@ func (s *sequencer) sideOf(st *step, head *record.Head, unindexed frontier.Front
 	side.Past = head.Live.Intersect(h.held.Union(h.shown).Union(s.own))
 	side.Away, side.Lacks = len(side.Past.Intersect(away)) > 0, s.missedBy(h, head.Live).Minus(unindexed)
 	return side
+}
+
+// hasUsed reports whether the app of a step has used a node.
+func (s *sequencer) hasUsed(st *step, node record.Writer) bool {
+	left := func(move session.KeyFloor) bool { return record.Writer(move.Key) == node }
+	return node != 0 && (node == st.writer || slices.ContainsFunc(s.turns.turn.Left, left))
 }
 
 // missedBy is lackedBy, with the records of this epoch from before the keeper joined it.

@@ -81,8 +81,12 @@ func (s logSite) read(command string, args ...any) []string {
 
 // ask is read, while a merge is bringing some records.
 func (s logSite) ask(coming frontier.Frontier, command string, args ...any) stream.Reply {
-	q := &collection.Query{Type: record.TypeStream, By: collection.Stream, Keys: [][]byte{mergedKey}, Names: [][]byte{streamOp(fmt.Sprintf(command, args...)).Value}}
-	budget := &collection.Budget{Work: 1e5, Bytes: 1e6, Parted: s.parted, Coming: coming}
+	return s.askWithin(&collection.Budget{Parted: s.parted, Coming: coming, Here: s.Roll.Here}, fmt.Sprintf(command, args...))
+}
+
+func (s logSite) askWithin(budget *collection.Budget, command string) stream.Reply {
+	q := &collection.Query{Type: record.TypeStream, By: collection.Stream, Keys: [][]byte{mergedKey}, Names: [][]byte{streamOp(command).Value}}
+	budget.Work, budget.Bytes = 1e5, 1e6
 	return stream.ReadReply(s.store.Select(q.Keys, []*collection.Query{q}, budget, nil)[0].Found.Members[0].Value)
 }
 
@@ -121,6 +125,7 @@ type follower struct {
 	fell   bool
 
 	warned, repeatedInSilence bool // it does as an error says. A detour is no warning, since nothing may come again after it
+	warnedOfMore              bool // than that its ID may be from another island
 }
 
 var wayOn = regexp.MustCompile(`[Gg]o on from (\S+)`)
@@ -129,6 +134,7 @@ func (f *follower) read(s logSite, count int) (any bool) {
 	reply := s.read("XREAD COUNT %d STREAMS k %s", count, cmp.Or(f.cursor, "0"))
 	if way := wayOn.FindStringSubmatch(strings.Join(reply, " ")); way != nil {
 		f.cursor, f.warned = way[1], f.warned || !strings.HasSuffix(strings.Join(reply, " "), "this side's first")
+		f.warnedOfMore = f.warnedOfMore || f.warned && !strings.Contains(strings.Join(reply, " "), "may be from another island")
 		return f.read(s, count)
 	}
 	for id, value := range entriesIn(reply) {
@@ -150,6 +156,12 @@ func TestEveryReaderGetsEveryEntryOfAStream(t *testing.T) {
 	for seed := range *histories / 6 {
 		seeds = append(seeds, seed)
 	}
+	cautioned := 0
+	defer func() {
+		if cautioned > len(seeds)/10 {
+			t.Errorf("%d readers that stayed on their sites were warned", cautioned)
+		}
+	}()
 	for _, seed := range seeds {
 		r, sites := rand.New(rand.NewPCG(seed, 0)), newLogSites(3)
 		removes, cuts, deletes, forgets := seed%2 == 1, seed%4 > 1, seed%5 == 0, seed%6 == 1
@@ -235,6 +247,10 @@ func TestEveryReaderGetsEveryEntryOfAStream(t *testing.T) {
 				if f.got[value] == 0 {
 					t.Fatalf("seed %d: reader %d has missed %s, and is at %s", seed, i, id, f.cursor)
 				}
+			}
+			// While a site is away, an ID that no deleted stream's head lists may be that site's. The warning costs the reader no entry.
+			if stays && deletes && f.warned && !f.warnedOfMore {
+				cautioned, f.warned = cautioned+1, false
 			}
 			if stays && (f.warned || slices.Max(slices.AppendSeq([]int{1}, maps.Values(f.got))) > 1 || f.fell && !removes && !deletes) {
 				t.Fatalf("seed %d: reader %d got %v; its IDs fell: %v; it was warned: %v", seed, i, f.got, f.fell, f.warned)

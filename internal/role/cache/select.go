@@ -17,7 +17,7 @@ import (
 
 // selectLocally runs the queries of a job on this node's copy. It gives nil if the job must wait.
 func (f *Front) selectLocally(now time.Duration, j *job, tear *fresh.Tear) (found []*collection.Found) {
-	budget := collection.Budget{Work: collection.MaxWork, Bytes: MaxAnswerBytes, Seed: uint64(now) + j.id<<32, Parted: f.Lease.Gate().Parts(f.Replica.Seen()), Coming: f.Lease.Gate().Coming()}
+	budget := collection.Budget{Work: collection.MaxWork, Bytes: MaxAnswerBytes, Seed: uint64(now) + j.id<<32, Parted: f.Lease.Gate().Parts(f.Replica.Seen()), Coming: f.Lease.Gate().Coming(), Here: f.Lease.Gate().Here}
 	infos := f.Replica.Store().Select(j.keys, j.queries, &budget, tear.Witness())
 	if f.budget.charge(j, collection.MaxWork-max(budget.Work, 0)+(MaxAnswerBytes-budget.Bytes)/bytesPerWork); store.Unsettled(infos) {
 		return nil

@@ -1,0 +1,20 @@
+# A reader that crossed a split to an ended stream got entries again
+
+**How it showed.** A reader had side a's entries, and moved to side b, which had deleted its stream and made it again. It began anew with no error. After the merge it got a's entries a second time.
+
+**Cause.** Its ID was unknown at b, and older than the end of b's stream. So was that of each of b's own readers.
+
+**Fix.** When a stream is deleted or expires, its head lists the last ID of each run and replay (`record/run_ends.go`). While the node may lack another island's records, an old ID that is not listed gets the error for an ID that says too little. A whole mesh never gives it.
+
+The list has the latest 16. Those from before all nodes were last heard are replaced by one time, so it is nearly empty unless a node is away. A host that lacks some rows lists nothing.
+
+| Also considered | Why not |
+|---|---|
+| Excuse every ID from before the floor's time | The floor rises only while keys wait to be freed, and an app can date its own entries |
+| List each run as it is written | Exact after merges too, but every `XADD` of a stream that has never ended would carry the list |
+
+**Cost.** While a node is away, each write of a stream that was made again has up to 11 bytes more for each listed run.
+
+A side's own reader can be warned needlessly: if it is over 16 runs behind, or its ID is from a join that another island's `DEL` has taken. In 51 random histories of three sites that delete and merge all the time, 13 of 306 such readers were. With a list of 64, one was. Going on from `0` gives them just what they got in silence before.
+
+**Tests.** `TestAReaderThatCrossesToASideWhoseStreamHasEndedIsWarned` and `TestAReaderThatIsManyStreamsBehindIsWarnedOnlyInASplit`. `TestEveryReaderGetsEveryEntryOfAStream` now allows that one warning, for a few readers, in histories with a `DEL`.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"atoll/client"
+	"atoll/internal/data/record"
+	"atoll/internal/data/session"
 	"atoll/test/drill/meshtest"
 )
 
@@ -88,10 +91,32 @@ func TestAPutInDoubtRunsInNoOtherIsland(t *testing.T) {
 		}
 		return errors.Is(err, client.ErrUncertain)
 	})
+	overfull := open(t, client.Options{Addrs: m.Addrs(meshtest.Keeper), Token: afterManyDoubts(t, c.Token(), "next"), RetryFor: -1})
+	meshtest.Await(t, "the refusal of a put whose doubt its token has dropped", func() bool {
+		total, err := overfull.Do(ctx, "ATOLL.ONCE", "next", "ATOLL.PUT", "beds", 1000)
+		if err == nil {
+			t.Fatalf("it has run again, and left %v", total)
+		}
+		return errors.Is(err, client.ErrTryAgain) && strings.Contains(err.Error(), "than its token can name")
+	})
 	is[int64](t, 3)(base.Put(ctx, "beds", 1))
 	m.Fault(t, "{do: heal}")
 	meshtest.Await(t, "the first answer", func() bool { total, _ := moved.Do(ctx, put...); return total == int64(112) })
 	meshtest.Await(t, "each put once", func() bool { total, _ := moved.Get(ctx, "beds"); return total == "114" })
+}
+
+// afterManyDoubts is a token with an attempt under an ID in doubt, and then thousands of others.
+func afterManyDoubts(t *testing.T, text, id string) string {
+	token, mesh, err := session.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	floor := token.Overwrites[0].Floor
+	token = token.Attempted(record.KeyOfID([]byte(id)), floor)
+	for i := range 3000 {
+		token = token.Attempted(fmt.Append(nil, i), floor+1)
+	}
+	return string(token.Text(mesh))
 }
 
 // The node stays down, so ATOLL.OUTCOME alone could not settle a write that was never ordered.

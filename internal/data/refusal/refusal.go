@@ -62,6 +62,7 @@ const (
 	// From the host again.
 
 	HalfMerged
+	ManyDoubts
 
 	codes
 )
@@ -82,6 +83,7 @@ var table = [codes]struct {
 	OnStock:    {final: "WRONGTYPE", text: "a write to several keys has met one of the wrong type: only ATOLL.STOCK, ATOLL.TAKE and ATOLL.PUT change a stock, and they change no other key"},
 	Unmerged:   {text: "the host lacks records that this write may depend on, until a merge has ended"},
 	HalfMerged: {text: "a split has cut a merge short, and the reply could show half of the other side's write to these keys: until the heal, send the commands one at a time"},
+	ManyDoubts: {text: "the session has more uncertain writes than its token can name, and one may undo this write: wait until the absent nodes are back, or begin a new session"},
 	StoreFull:  {final: "ERR", text: phrase.StoreFull},
 
 	Alone:         {text: "this node is alone"},

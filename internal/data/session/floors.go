@@ -39,23 +39,30 @@ func (f Floors) by(hash func([]byte) uint32, key []byte) int64 {
 
 // with raises some floors.
 func (f Floors) with(more ...KeyFloor) Floors {
-	for _, k := range more {
-		if i, found := f.find(k.Key); !found {
-			f = slices.Concat(f[:i], Floors{k}, f[i:])
-		} else if f[i].Floor < k.Floor {
-			f = slices.Concat(f[:i], Floors{k}, f[i+1:])
+	isCopy := false
+	for n, k := range more {
+		i, found := f.find(k.Key)
+		if found && f[i].Floor >= k.Floor {
+			continue
+		} else if !isCopy {
+			f, isCopy = append(make(Floors, 0, len(f)+len(more)-n), f...), true
+		}
+		if found {
+			f[i] = k
+		} else {
+			f = slices.Insert(f, i, k)
 		}
 	}
 	return f
 }
 
-// highest keeps only so many floors, and gives the rest too.
-func (f Floors) highest(most int) (kept, dropped Floors) {
+// highest keeps only so many floors.
+func (f Floors) highest(most int) Floors {
 	for len(f) > most {
 		i := slices.Index(f, slices.MinFunc(f, func(a, b KeyFloor) int { return cmp.Compare(a.Floor, b.Floor) }))
-		f, dropped = slices.Concat(f[:i], f[i+1:]), append(dropped, f[i])
+		f = slices.Concat(f[:i], f[i+1:])
 	}
-	return f, dropped
+	return f
 }
 
 // above leaves out the floors up to a time.

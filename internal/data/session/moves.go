@@ -26,8 +26,7 @@ func (t Token) UsedAt(node uint32, process uint64, meshTime int64) Token {
 }
 
 func (m Moves) join(more ...KeyFloor) Moves {
-	kept, _ := Floors(m).with(more...).highest(maxMoves)
-	return Moves(kept)
+	return Moves(Floors(m).with(more...).highest(maxMoves))
 }
 
 // AttemptedElsewhere reports whether the session has an attempt under an ID in doubt, perhaps at a node that it has left; see Token.Attempted.

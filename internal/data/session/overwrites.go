@@ -1,15 +1,39 @@
 package session
 
-import "github.com/zeebo/xxh3"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
 
 // Overwrites has a floor above each key's last SET or DEL in doubt, for record.Op.Floor.
 // Time does not end one, since the write may be in another island for as long as a split
 // lasts. So its hash is longer than that of other floors.
 type Overwrites Floors
 
-// maxOverwrites is how many a token names. The lowest go: their keys keep only the floor of a stamp, for which a write waits.
-// To guess which keys those were would let the session's writes beat other apps'.
-const maxOverwrites = 128
+// maxOverwrites is how many a token names. Past that the lower half go, and leave only one floor; see Unnamed.
+const maxOverwrites = 1024
+
+// unnamedHash is that floor's name. Those below it are the seal's.
+const unnamedHash = otherSealHalf + 1
+
+// Unnamed is above the writes in doubt whose keys a token has dropped, or 0. To guess which keys those were
+// would let the session's writes beat other apps'. So a host refuses what they could undo, while they may turn up.
+func (o Overwrites) Unnamed() int64 {
+	if i, found := Floors(o).find(unnamedHash); found {
+		return o[i].Floor
+	}
+	return 0
+}
+
+// WithUnnamed raises that floor.
+func (o Overwrites) WithUnnamed(floor int64) Overwrites {
+	if floor <= 0 {
+		return o
+	}
+	return Overwrites(Floors(o).with(KeyFloor{unnamedHash, floor}))
+}
 
 func longHashOf(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
 
@@ -25,8 +49,13 @@ func (o Overwrites) With(key []byte, floor int64) Overwrites {
 }
 
 func (t *Token) addOverwrites(more ...KeyFloor) {
-	kept, _ := Floors(t.Overwrites).with(more...).highest(maxOverwrites)
-	t.Overwrites = Overwrites(kept)
+	all := Floors(t.Overwrites).with(more...)
+	if t.Overwrites = Overwrites(all); len(all) <= maxOverwrites {
+		return
+	}
+	byFloor := slices.SortedFunc(slices.Values(all), func(a, b KeyFloor) int { return cmp.Compare(b.Floor, a.Floor) })
+	dropped := max(byFloor[maxOverwrites/2].Floor, t.Overwrites.Unnamed())
+	t.Overwrites = Overwrites(all.above(dropped)).WithUnnamed(dropped)
 }
 
 // Attempted names an ID, by its key, whose attempt is in doubt and below a floor. Another island can then tell its resend from a first attempt.

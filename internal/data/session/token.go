@@ -176,6 +176,7 @@ func (t Token) Append(b []byte) []byte {
 func ReadToken(r *wire.Reader) Token {
 	t := Token{Process: r.Fixed(), There: frontier.Read(r)}
 	var halves [2]uint64
+	var overwrites Floors
 	for _, span := range frontier.Read(r) {
 		switch {
 		case span.Origin < nodeOrigin:
@@ -195,11 +196,12 @@ func ReadToken(r *wire.Reader) Token {
 		case span.Origin == overwriteOrigins+sealHalf, span.Origin == overwriteOrigins+otherSealHalf:
 			halves[span.Origin-overwriteOrigins-sealHalf] = span.Last
 		case span.Origin < keyOrigins:
-			t.addOverwrites(KeyFloor{uint32(span.Origin - overwriteOrigins), int64(span.Last)})
+			overwrites = append(overwrites, KeyFloor{uint32(span.Origin - overwriteOrigins), int64(span.Last)})
 		default:
 			t = t.raise(KeyFloor{uint32(span.Origin - keyOrigins), int64(span.Last)})
 		}
 	}
+	t.addOverwrites(overwrites...)
 	t.Seal = max(t.Seal, sealOfHalves(halves[0], halves[1]))
 	return t.raise()
 }

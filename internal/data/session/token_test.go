@@ -94,8 +94,12 @@ func TestATokenKeepsItsLatestOverwritesWhateverTheirAge(t *testing.T) {
 		}
 	}
 	for i := range 2 * maxOverwrites {
-		if floor := token.Overwrites.Of(key(i)); (floor > int64(1000+i)) != (i >= maxOverwrites) || len(token.Need(1)) > 0 {
-			t.Errorf("key %d has the floor %d in %+v", i, floor, token)
+		floor := token.Overwrites.Of(key(i))
+		if floor == 0 && i < maxOverwrites*3/2 {
+			floor = token.Overwrites.Unnamed()
+		}
+		if floor <= int64(1000+i) || len(token.Overwrites) > maxOverwrites || len(token.Need(1)) > 0 {
+			t.Fatalf("key %d has the floor %d in %+v", i, floor, token)
 		}
 	}
 }

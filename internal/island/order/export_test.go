@@ -49,7 +49,7 @@ func (s Site) Run(now int64, node record.Writer, ops []record.Op) bool {
 	h.Applied(b)
 	h.held = h.held.Add(b.Range)
 	results := slices.Collect(b.Answers)[0].Results
-	return len(results) == len(ops) && !h.turns.late && h.veto == record.Applied
+	return len(results) == len(ops) && results[0].Status != record.Unmerged && !h.turns.late && h.veto == record.Applied
 }
 
 // Tidy does the chores that follow a merge.
@@ -61,3 +61,10 @@ func (s Site) Tidy(now int64) {
 		}
 	}
 }
+
+type meshWithoutASite struct{ splitMesh }
+
+func (meshWithoutASite) Missing() int { return 3 }
+
+// MissesASite has the host know that enough nodes are away to save a write.
+func (s Site) MissesASite() { s.site.Roll = meshWithoutASite{} }

@@ -150,6 +150,9 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 			floor = token.Overwrites.Any(op.Key)
 		}
 		turn.Overwrites, turn.Left = turn.Overwrites.With(op.Key, floor), token.Left
+		if len(token.Left) > 0 { // and else its node has all their floors
+			turn.Overwrites = turn.Overwrites.WithUnnamed(token.Overwrites.Unnamed())
+		}
 		if mayRetime(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.ValueFloor(op.Key))
 		} else if mayPin(op) {

@@ -78,3 +78,34 @@ func TestATokenWithThousandsOfDoubtsUndoesNoOtherAppsWrite(t *testing.T) {
 		}
 	}
 }
+
+// doubtedBefore is the token of a session that has moved, after a write and so many others have ended uncertain.
+func doubtedBefore(first []record.Op, others int) session.Token {
+	first[0].Turn = timed(beforeToken(1), firstAt)
+	token := order.Doubted(session.Token{ID: 1}, first[0].Turn, first)
+	for i := range others {
+		token = order.Doubted(token, timed(session.Turn{}, firstAt+1), []record.Op{{Key: fmt.Append(nil, "other", i)}})
+	}
+	return moved(token)
+}
+
+func TestNoNumberOfLaterDoubtsLetsAWriteUndoItsSessionsNext(t *testing.T) {
+	for _, c := range []struct{ start, first, second, want string }{
+		{"", "SET k 100", "DEL k", "map[]"},
+		{"SET k 40 EX 600", "SET k 7 EX 500", "PERSIST k", "map[k:40]"},
+		{"HSET k a 1", "DEL k", "HSET k b 2", `map[k hash "b":"2" 1]`},
+		{"HSET k a 1", "HSET k a 7", "HINCRBY k a 2", `map[k hash "a":"9" 1]`},
+		{"", "DEL k", "SET k 2", "map[k:2]"},
+	} {
+		for _, others := range []int{400, 3000} {
+			p, first, second := newPairs(t, c.start), opsOf(t, c.first), opsOf(t, c.second)
+			second[0].Turn = timed(order.TurnOf(doubtedBefore(first, others), second), secondAt)
+			saver := order.NewSite(2, startAt, p.scripts, p.start)
+			saver.MissesASite()
+			saved, mayBeRefused := saver.Run(secondAt, otherNode, second), others > 400 && second[0].Kind != record.Set
+			if got := factsOf(split(p, saver, first)); saved && got.String() != c.want || !saved && !mayBeRefused {
+				t.Errorf("%+v, with %d other doubts: got %v; it was saved: %v", c, others, got, saved)
+			}
+		}
+	}
+}

@@ -173,7 +173,8 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	name := steps[0].op.Name
 	readsTorn, tellsTorn := s.showsHalf(steps)
 	unmerged := s.Owing && slices.ContainsFunc(steps, step.needsHostsCopy) || readsTorn || tellsTorn
-	runnable := !s.turns.late && !unmerged && s.knows(steps) && !s.fenced(name)
+	unprotected := s.mayBeUndone(steps)
+	runnable := !s.turns.late && !unmerged && !unprotected && s.knows(steps) && !s.fenced(name)
 	full := runnable && s.lacksRoom(steps)
 	if runnable && !full {
 		end = s.runWhole(steps, seq)
@@ -197,6 +198,8 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 		s.refuse(steps, ticket, seq, record.Result{Status: record.NoRoom, Old: []byte(s.NoRoom)})
 	case s.veto != record.Applied:
 		s.refuse(steps, ticket, seq, record.Result{Status: s.veto})
+	case unprotected:
+		s.refuse(steps, ticket, seq, manyDoubts)
 	case tellsTorn:
 		s.refuse(steps, ticket, seq, halfMerged)
 	case unmerged:

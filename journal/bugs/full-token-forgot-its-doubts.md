@@ -1,0 +1,17 @@
+# A full token forgot its doubts
+
+**How it showed.** A session had over 128 doubts, and moved. An increment, an edit or a `DEL` could then lose to its own uncertain write, and a put could be spent in two islands.
+
+**Fix.** A token names 1,024, and past that keeps one floor for the older half. While such a write may turn up, a host refuses what it could undo (`mayBeUndone` in `order/claims.go`). A `SET` needs no pin, and goes on.
+
+| Option | Verdict |
+|---|---|
+| Take every key for doubted | Built before, and taken out: the session's writes beat other apps' |
+| Pin every write, against its own author alone | On paper. A count on a member and a `DEL` of a missing key have no such pin, and each would need a new rule in the join |
+| Refuse at 128 | A pipeline of 64 `SET`s would be enough |
+| Refuse whenever the old node is away | One crash would stop a busy Go client until that node came back. But a write is on two disks, so one absent node has none to itself |
+| **Refuse past 1,024, while two or more nodes are away** | Chosen |
+
+**Cost.** A token that has had so many doubts takes up to 14 KB, where it took 2. A Go client is one session. If it has over 500 writes on their way when its node dies, and another node is away too, it can only `SET` until one is back. It could keep the dropped names itself, and hand each to its node ahead of that key's next write. That is not built.
+
+**Tests.** `TestNoNumberOfLaterDoubtsLetsAWriteUndoItsSessionsNext`, and the overfull client of `TestAPutInDoubtRunsInNoOtherIsland`.

@@ -131,12 +131,12 @@ func (l *link) crowded() bool {
 
 // protect makes a packet's live frames a symbol, if repairs may follow. It returns 0 if not.
 func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
-	if !l.redundant() || l.rtt.least() < shortPath && len(frames) > smallSymbol {
+	if !l.redundant() || l.rtt.short() && len(frames) > smallSymbol {
 		return 0
 	}
 	c, loss := &l.encoder, l.loss.rate()
 	share := min(0.08+8*loss, 0.3)
-	if len(frames) < maxSymbol/2 && l.rtt.least() >= shortPath && now-c.newestAt < 2*maxGather {
+	if len(frames) < maxSymbol/2 && !l.rtt.short() && now-c.newestAt < 2*maxGather {
 		share *= 3 // gathered messages make uneven symbols, and a repair is as long as the longest
 	}
 	if l.watch.spares() {
@@ -154,7 +154,7 @@ func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
 		c.owed = 1
 	}
 	c.fresh, c.newestAt = c.fresh+1, now
-	if l.rtt.least() >= shortPath {
+	if !l.rtt.short() {
 		l.e.work.add(now, len(frames))
 	}
 	return c.add(frames, l.e.work.window())
@@ -180,7 +180,7 @@ func (l *link) refillRepairs(now time.Duration) float64 {
 // repairDue is when a repair should go in a packet of its own.
 func (l *link) repairDue(now time.Duration) time.Duration {
 	c := &l.encoder
-	if c.first == c.end || c.owed == 0 || l.rtt.least() < shortPath || !l.redundant() {
+	if c.first == c.end || c.owed == 0 || l.rtt.short() || !l.redundant() {
 		return never
 	}
 	at := c.repairAt
@@ -199,7 +199,7 @@ func (l *link) repairDue(now time.Duration) time.Duration {
 // repairRides reports whether a repair should share a packet that has this much room left.
 func (l *link) repairRides(now time.Duration, room int) bool {
 	c := &l.encoder
-	if c.first == c.end || c.owed == 0 || c.end-c.first > shortWindow && l.rtt.least() < shortPath || c.size()+repairHeader > room {
+	if c.first == c.end || c.owed == 0 || c.end-c.first > shortWindow && l.rtt.short() || c.size()+repairHeader > room {
 		return false
 	}
 	l.refillRepairs(now)

@@ -34,6 +34,7 @@ func (l *low) add(now, value time.Duration) {
 type roundTrip struct {
 	smooth, spread time.Duration
 	low            low
+	bare           low           // the same, less the time that packets spent in either node
 	standing       time.Duration // the least of the last reading
 	trustFrom      time.Duration // packets sent before this give no sample
 	frozeAt        time.Duration // the same, for pacing: the end of the last stall of over busyEnd
@@ -48,10 +49,16 @@ func newRoundTrip(now, first time.Duration) roundTrip {
 // least is the round trip with no queue.
 func (r *roundTrip) least() time.Duration { return r.low.get() }
 
+// short goes by the path alone. Nodes that are short of processor make any trip long, and more packets would not help them.
+func (r *roundTrip) short() bool { return min(r.least(), r.bare.get()) < shortPath }
+
 func (r *roundTrip) long() bool { return r.least() > longPath }
 
 // rebase accepts that the path itself has become longer.
-func (r *roundTrip) rebase(now, least time.Duration) { r.low.reset(now, least) }
+func (r *roundTrip) rebase(now, least time.Duration) {
+	r.low.reset(now, least)
+	r.bare.reset(now, least)
+}
 
 func (r *roundTrip) add(now, sample time.Duration) {
 	r.low.add(now, sample)

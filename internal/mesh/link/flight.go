@@ -107,12 +107,15 @@ func (l *link) measure(now time.Duration, p *sent, a ack) {
 	if trip < 0 {
 		return
 	}
+	bare := trip - (p.leftAt() - p.at) - a.waited - l.e.waited
 	if p.at >= l.rtt.trustFrom {
-		l.rtt.add(now, trip)
+		if l.rtt.add(now, trip); bare > 0 { // a step of the wall clock can spoil the times in sockets
+			l.rtt.bare.add(now, bare)
+		}
 		l.watch.lag.add(now, trip-l.rtt.least()*5/4)
 	}
 	if p.at >= l.rtt.frozeAt {
-		l.gauge.addCalm(l.control.sample(now, p, trip-(p.leftAt()-p.at)-a.waited-l.e.waited, a.arrived, &l.rtt))
+		l.gauge.addCalm(l.control.sample(now, p, bare, a.arrived, &l.rtt))
 		l.control.inNode += (min(p.leftAt()-p.at+l.e.waited, busyEnd) - l.control.inNode) / 4
 	}
 }

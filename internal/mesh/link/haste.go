@@ -74,7 +74,7 @@ func (l *link) gatherUntil() time.Duration {
 	if l.sendBy > 0 && l.out[Write].unsent() < maxSymbol/2 {
 		return l.sendBy
 	}
-	if l.asking || l.rtt.least() < shortPath || l.out[Control].unsent() > 0 || l.out[Write].unsent()+l.out[Feed].unsent() >= maxSymbol/2 {
+	if l.asking || l.rtt.short() || l.out[Control].unsent() > 0 || l.out[Write].unsent()+l.out[Feed].unsent() >= maxSymbol/2 {
 		return 0
 	}
 	return l.dataAt + min(l.rtt.least()/8, maxGather)

@@ -196,7 +196,7 @@ func wireSize(unsealed []byte) uint16 { return uint16(len(unsealed) + sealSize +
 // fill makes up to room bytes of stream frames, most urgent class first, and notes them in p.
 func (l *link) fill(now time.Duration, p *sent, room int) []byte {
 	b := l.e.body[:0]
-	twice := !p.backlog && l.hasRoom() && !l.watch.spares() && (l.rtt.least() >= shortPath || l.loss.persistence() > echoPersistence)
+	twice := !p.backlog && l.hasRoom() && !l.watch.spares() && (!l.rtt.short() || l.loss.persistence() > echoPersistence)
 	for turns := l.turns(p.backlog); len(turns) > 0 && int(p.count) < len(p.spans) && room-len(b) > 2*streamHeader; {
 		class := turns[0]
 		s, echo := l.out[class].next(now, class, room-len(b)-streamHeader, twice)

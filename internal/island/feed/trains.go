@@ -14,6 +14,9 @@ import (
 // busyBatches in recentAge make a feed busy. Fewer would seldom share a train.
 const busyBatches = 200
 
+// Busy reports whether batches have lately come dozens of times a second.
+func (f *Feed) Busy() bool { return len(f.recent.batches) >= busyBatches }
+
 // A wayBack is where the requests of one ticket have last come from.
 type wayBack struct {
 	peer string
@@ -39,7 +42,7 @@ func (f *Feed) forgetWaysBack(now time.Duration) {
 // sendLive sends the message of a live batch.
 func (f *Feed) sendLive(now time.Duration, e *edge, b record.Batch, msg []byte) {
 	behindEdge := func(ticket uint64) bool { return f.waysBack[ticket&^record.LateTicket].peer == e.peer }
-	if len(f.recent.batches) < busyBatches || e.peer == f.parent || now < e.hurryUntil || b.HasAnswerTo(behindEdge) {
+	if !f.Busy() || e.peer == f.parent || now < e.hurryUntil || b.HasAnswerTo(behindEdge) {
 		f.Links.Send(e.peer, link.Feed, msg)
 	} else {
 		f.Links.SendInTrain(e.peer, msg)

@@ -102,9 +102,7 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.broker.Message(now, peer, msg)
 	}
 	r := wire.NewReader(msg[1:])
-	if kind != wire.KindProof {
-		n.role.Stir()
-	}
+	n.stir(msg)
 	if kind < wire.FirstKind {
 		n.users.Greeted(peer)
 		return n.mesh.Message(now, peer, msg)
@@ -181,8 +179,20 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	return wire.ErrMalformed
 }
 
+// stir makes the next pass a whole one, unless a message is routine for the node's role.
+func (n *Node) stir(msg []byte) {
+	switch kind := msg[0]; {
+	case kind == wire.KindProof:
+		n.role.StirKeeper()
+	case kind == wire.KindBatch, kind == wire.KindPackedBatch, len(msg) > 2 && (isRequests(msg) || isOffsite(msg)):
+		n.role.StirLeaf()
+	default:
+		n.role.Stir()
+	}
+}
+
 func (n *Node) onJobs(now time.Duration, peer string, r *wire.Reader, take func(*cache.Desk, time.Duration, string, *wire.Reader) (int, error)) error {
-	n.role.Stir()
+	n.role.StirLeaf()
 	n.usedAt, n.askedAt = now, now
 	keys, err := take(n.desk, now, peer, r)
 	if n.elector.Elected() == n.cfg.ID {

@@ -89,6 +89,10 @@ func (n *Node) measureWriteTrip() {
 
 func isRequests(msg []byte) bool { return msg[0] == wire.KindUp && msg[2] == wire.KindRequests }
 
+func isOffsite(msg []byte) bool {
+	return (msg[0] == wire.KindUp || msg[0] == wire.KindDown) && msg[2] == wire.KindOffsite
+}
+
 // sendUp sends msg towards the elected node. It may be lost if the route changes.
 func (n *Node) sendUp(now time.Duration, msg []byte) {
 	if err := n.forwardUp(now, append([]byte{wire.KindUp, maxHops}, msg...)); err != nil {

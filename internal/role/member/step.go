@@ -25,6 +25,9 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	if next, ok := n.stepAsLeaf(now); ok {
 		return next
 	}
+	if next, ok := n.stepAsFollower(now); ok {
+		return next
+	}
 	n.stepContacts(now)
 	n.stepNewcomers(now)
 	dueAt := n.stepElection(now)
@@ -43,11 +46,10 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.sentTo = n.sourceAt(now)
 	next = n.front.Step(now, n.sentTo, n.hopeless.Load())
 	next = min(next, n.stepWishes(now))
-	next = min(next, n.stepExpiry(now), n.stepTidying(now), n.stepLives(now), n.stepTending(now), n.stepDroppedClock(now), n.stepReordering(now))
+	dueAt = min(dueAt, n.stepExpiry(now), n.stepTidying(now), n.stepLives(now), n.stepTending(now), n.stepDroppedClock(now), n.stepReordering(now))
 	next = min(next, n.stepReclaim(now), n.stepWrites(now))
 	next = min(next, n.stepStock(now), n.stepRetries(now))
 	next = min(next, n.desk.Flush(now))
-	n.replica.Store().Await(n.barrier.Named(), n.barrier.Unmerged(n.replica.Held()), n.barrier.Following().Start.Origin)
 	n.stepFeed(now)
 	n.stepScout(now)
 	n.announceLosers(now)
@@ -57,9 +59,14 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.saveMeta(now)
 	n.stepUsers(now)
 	n.publishStatus()
-	dueAt = min(dueAt, n.replica.Step(now), n.metaCheckAt)
-	n.settleRole(now, dueAt)
-	if next = n.stepLinks(now, min(next, dueAt)); n.stepCredit(now) {
+	dueAt, diskAt := min(dueAt, n.metaCheckAt), n.replica.Step(now)
+	n.settleRole(now, dueAt, diskAt)
+	return n.endPass(now, min(next, dueAt, diskAt))
+}
+
+// endPass is stepLinks for a node that may have to give credit.
+func (n *Node) endPass(now, next time.Duration) time.Duration {
+	if next = n.stepLinks(now, next); n.stepCredit(now) {
 		return min(next, n.links.Step(now))
 	}
 	return next
@@ -76,6 +83,7 @@ func (n *Node) stepLinks(now, next time.Duration) time.Duration {
 }
 
 func (n *Node) stepFeed(now time.Duration) {
+	n.replica.Store().Await(n.barrier.Named(), n.barrier.Unmerged(n.replica.Held()), n.barrier.Following().Start.Origin)
 	n.feed.SetParent(now, n.feedParent())
 	n.feed.Pause(now, n.sentTo.Thin)
 	fetching := n.whole() || n.keeping.policy.Fetching(now) || n.elector.Following().Partial != nil

@@ -13,7 +13,8 @@ import (
 // made it. Only ParseBatch and Builder.Finish make one.
 //
 //	batch   = range, length of answers, answers, origin table, one entry for each seq
-//	answers = nothing; or ticket table, then for each: ticket number, seq, count, results
+//	answers = nothing; or ticket table, then for each: count × 2 + (1 if it is not for the last one's next request),
+//	          and if so: ticket number, seq; then results
 //	entry   = key length × 2 + (1 if it hides losers), key, state, and if so: count, siblings
 type Batch struct {
 	Range frontier.Range
@@ -125,10 +126,19 @@ func (b Batch) walkAnswers(wants func(ticket uint64) bool, yield func(Answer) bo
 	r := wire.NewReader(b.answers)
 	tickets := ReadTable(r)
 	var spare []Result // one allocation serves many answers
-	made := 0
-	for r.Len() > 0 {
-		a := Answer{Ticket: tickets.lookup(r, r.Uint()), Seq: r.Uint()}
-		n, wanted := r.Count(), wants(a.Ticket)
+	var a Answer
+	made, wanted := 0, false
+	for first := true; r.Len() > 0; first = false {
+		head := r.Uint()
+		if a.Seq, a.Results = a.Seq+1, nil; head&1 != 0 {
+			a.Ticket, a.Seq = tickets.lookup(r, r.Uint()), r.Uint()
+			wanted = wants(a.Ticket)
+		}
+		if head>>1 > uint64(r.Len()) || first && head&1 == 0 {
+			r.Fail()
+			break
+		}
+		n := int(head >> 1)
 		if wanted && n > 0 {
 			if n > len(spare) {
 				spare = make([]Result, max(n, min(2*made, 64)))
@@ -187,6 +197,7 @@ type Builder struct {
 	first        uint64
 	coder        Coder // Own is the next entry's dot
 	tickets      Table
+	answered     Answer // the last, without its results
 	finishedSize int
 	*buffers     // nil after Finish
 }
@@ -243,8 +254,14 @@ func (b *Builder) Rewind(p Position) {
 
 // Answer adds an answer.
 func (b *Builder) Answer(a Answer) {
-	b.answers = wire.AppendUint(wire.AppendUint(b.answers, b.tickets.intern(a.Ticket)), a.Seq)
-	b.answers = wire.AppendList(b.answers, a.Results, Result.Append)
+	follows := len(b.answers) > 0 && a.Ticket == b.answered.Ticket && a.Seq == b.answered.Seq+1
+	if b.answers = wire.AppendUint(b.answers, uint64(len(a.Results))<<1|flag(!follows, 1)); !follows {
+		b.answers = wire.AppendUint(wire.AppendUint(b.answers, b.tickets.intern(a.Ticket)), a.Seq)
+	}
+	for _, res := range a.Results {
+		b.answers = res.Append(b.answers)
+	}
+	b.answered = Answer{Ticket: a.Ticket, Seq: a.Seq}
 }
 
 // Size is an upper bound, within 48 bytes, on the length of the batch's Data.

@@ -11,7 +11,7 @@ import (
 // A Coder writes and reads states against what both ends already know, so that
 // batches, chunks and the store's memory share one compact format:
 //
-//	state   = count, then for each origin in order: dot, and the rest of a sibling unless replaced.
+//	state   = count × 2 + (1 if it has masks), then for each origin in order: dot, and the rest of a sibling unless replaced.
 //	          Siblings that a later record has left come before their origin's last dot, and are counted too
 //	dot     = origin number × 4 + form, seq
 //	sibling = dot, stamp, writer, then by form: set: value; deleted: nothing; any later write: base, tallies
@@ -119,14 +119,12 @@ func (s State) left() (n int) {
 
 // AppendState appends s.
 func (c *Coder) AppendState(b []byte, s State) []byte {
-	count, masked := uint64(len(s.context())+s.left()), s.needsMasks()
-	if masked {
-		count += withMasks
+	if c.Short && c.isPlain(s) {
+		return c.appendPlain(b, &s.siblings[0])
 	}
+	masked := s.needsMasks()
+	count := uint64(len(s.context())+s.left())<<1 | flag(masked, 1)
 	if c.Short {
-		if c.isPlain(s) {
-			return c.appendPlain(b, &s.siblings[0])
-		}
 		count <<= 1
 	}
 	b = wire.AppendUint(b, count)
@@ -156,11 +154,8 @@ func (c *Coder) ReadState(r *wire.Reader) State {
 		}
 		n >>= 1
 	}
-	masked := n >= withMasks
-	if masked {
-		n -= withMasks
-	}
-	for ; n > 0; n-- {
+	masked := n&1 != 0
+	for n >>= 1; n > 0; n-- {
 		d, form := c.readDot(r)
 		if d.Origin > last.Origin {
 			c.dots = append(c.dots, d)

@@ -105,6 +105,7 @@ func readOldAuthor(r *wire.Reader) Author {
 
 func (c *Coder) readOldSiblings(r *wire.Reader, n uint64, inRow bool) State {
 	firstDot, firstSibling := len(c.dots), len(c.siblings)
+	const withMasks = 1 << 20 // added to the count
 	masked := n >= withMasks
 	var last frontier.Dot
 	for n &^= withMasks; n > 0 && r.Err() == nil; n-- {

@@ -12,7 +12,7 @@ import (
 //
 //	optional = mask, then each part that the mask names
 //
-// In a state, every sibling has a mask if the count has withMasks added. In a history, an
+// In a state, every sibling has a mask if the count says so. In a history, an
 // entry has one if its cause has maskFollows added.
 //
 // A reader refuses a bit that it does not know, since it could not merge what it does not understand.
@@ -35,10 +35,7 @@ const (
 	unknownParts
 )
 
-const (
-	withMasks   = 1 << 20 // no state has so many origins
-	maskFollows = 0x80
-)
+const maskFollows = 0x80
 
 // mask names the optional parts that s has.
 func (s *Sibling) mask() mask {

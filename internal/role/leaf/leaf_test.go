@@ -75,3 +75,34 @@ func TestRestsGrowOnlyWhileNothingHappens(t *testing.T) {
 		t.Error("a leaf that is timing a break takes long rests")
 	}
 }
+
+func TestAKeepersShortPassesEndAtAnythingButRoutine(t *testing.T) {
+	const now, ms = time.Second, time.Millisecond
+	follower := Facts{Keeps: true, Follows: true}
+	for name, c := range map[string]struct {
+		facts Facts
+		event func(*Role)
+		after time.Duration
+		want  bool
+	}{
+		"a batch":      {follower, (*Role).StirLeaf, ms, true},
+		"a proof":      {follower, (*Role).StirKeeper, ms, false},
+		"other news":   {follower, (*Role).Stir, ms, false},
+		"time":         {follower, func(*Role) {}, followFor, false},
+		"a quiet feed": {Facts{Keeps: true}, func(*Role) {}, ms, false},
+		"a break":      {Facts{Keeps: true, Follows: true, Counting: true}, func(*Role) {}, ms, false},
+		"a stop":       {Facts{Keeps: true, Follows: true, Stopping: true}, func(*Role) {}, ms, false},
+	} {
+		var r Role
+		r.Settle(now, c.facts, now+time.Hour)
+		c.event(&r)
+		if _, short := r.Following(now + c.after); short != c.want {
+			t.Errorf("after %s, a short pass is allowed: %v", name, short)
+		}
+	}
+	var r Role
+	r.Settle(now, follower, now+ms)
+	if _, short := r.Following(now + ms); short {
+		t.Error("a short pass is allowed at a deadline")
+	}
+}

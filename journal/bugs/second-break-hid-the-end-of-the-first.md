@@ -11,4 +11,7 @@ Now a node that misses its host, has had no proof for 2.5 s, and loses another c
 The member must be of its own site, or leave over 0.5 s after the host, since a far side leaves a view in pieces. The script now passes on all 20 seeds.
 
 **Cost.** After two such breaks, reads of the keys that the merge changes are refused until it has brought them.
-**Left.** A member of a third site that is the way back, and leaves within 0.5 s of the host, is not counted.
+
+**A member of a third site** that was the way back, and left within 0.5 s of the host, was not counted at first. It now is, if a link that the view has lost still worked 2 s after the last proof. The pieces of one break have no such link.
+
+`TestARelayThatOutlastedTheFirstBreakLeavesNoExcuse` gives a node those views, and failed before. The simulator did not get there in 36 runs of 12 timings: the host and the relay left the view together in those that I traced.

@@ -181,8 +181,9 @@ func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
 		return leaves(r.Node) && since < dueAtBreak(now, last.Tree(host).Radius(), next)
 	}
 	// The break that took the host may have ended unseen, and a second one have cut off the member that was its way back.
+	// A far side leaves a view in pieces, but by links that stopped when the proofs did.
 	wayBack := func(m *view.Advert) bool {
-		return leaves(m.ID) && (m.Site == last.Self.Site || now-b.absent.byNode[host].leftAt > leastGrace)
+		return leaves(m.ID) && (m.Site == last.Self.Site || now-b.absent.byNode[host].leftAt > leastGrace || b.knownAt < next.BrokeAt-MaxAge)
 	}
 	if host != "" && b.absent.missed(now, host) && b.knownAt < dueAtBreak(now, 0, next) && slices.ContainsFunc(last.Core, wayBack) {
 		return true

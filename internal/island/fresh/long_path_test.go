@@ -38,3 +38,27 @@ func TestALongPathDoesNotMakeADueRecordTheOtherSides(t *testing.T) {
 		})
 	}
 }
+
+// A node of a third site leaves just after the host. If its link worked until a write could be due, it may have been the way back from a short break.
+func TestARelayThatOutlastedTheFirstBreakLeavesNoExcuse(t *testing.T) {
+	for workedFor, excused := range map[time.Duration]bool{100 * ms: true, MaxAge + 100*ms: false} {
+		g := newRig(t)
+		seeWithRelay := func(sites ...[]string) {
+			v := viewOf(append(sites, []string{"relay"})...)
+			v.Member("relay").Site = "hill"
+			g.SetView(g.now, v, nil)
+		}
+		seeWithRelay(siteA, siteB)
+		g.run(2 * MaxAge)
+		first, mine, provedAt := g.Following(), g.holds, g.now
+		g.now += MaxAge + 300*ms
+		seeWithRelay(siteB)
+		g.now += 400 * ms
+		alone := viewOf(siteB)
+		alone.BrokeAt = provedAt + workedFor
+		g.SetView(g.now, alone, nil)
+		g.loseSiteA(3*MaxAge, mine)
+		g.merge(first, upTo(1, 20))
+		g.want(excused, mine, "in the merge")
+	}
+}

@@ -48,7 +48,7 @@ func explore(t *testing.T, count int, differs func(seed int) string) {
 
 // journal/bugs/what-a-million-histories-found.md says what was wrong with each.
 func TestHistoriesThatOnceDiffered(t *testing.T) {
-	for _, seed := range []int{10096895, 10100531, 10114723, 10040327, 10042883, 10114649, 10079064, 10384094, 10454919, 10565169, 10366445, 10211539, 13040039, 15120498} {
+	for _, seed := range []int{10096895, 10100531, 10114723, 10040327, 10042883, 10114649, 10079064, 10384094, 10454919, 10565169, 10366445, 10211539, 13040039, 15120498, 9060, 9948} {
 		if fault := lives.Explore(seed, newIslands); fault != "" {
 			t.Error(fault)
 		}
@@ -267,6 +267,8 @@ func (x *islands) RunChores(at, now int) {
 	for range 2 { // a life's notice comes before its drop
 		x.do(at, now, x.sites[at].chores(x.holders(at))...)
 	}
+	sheds, _, _ := x.sites[at].store.NextSpare(0, 1<<20, x.sites[at].Gone)
+	x.do(at, now, sheds...)
 	keys, _, _ := x.sites[at].store.Freeable(0, 100)
 	for _, key := range keys {
 		x.do(at, now, record.Op{Kind: record.Free, Key: key})

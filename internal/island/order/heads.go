@@ -218,6 +218,9 @@ const searchSteps = 2 * workSteps
 
 // tidyHead logs which lives of a key have a member, and drops those that the op names.
 func (s *sequencer) tidyHead(st *step) record.Result {
+	if st.op.Sheds() {
+		return s.shedString(st)
+	}
 	key, drops := st.op.Key, st.op.Drops()
 	if s.state(st).Type() == record.TypeStream && len(drops) == 0 && s.tendStream(st).Status == record.Applied {
 		return record.Result{}

@@ -144,6 +144,8 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 		s.lookAt(&step{op: record.OpenOp(t, key, 1), writer: st.writer})
 	}
 	switch {
+	case st.op.Sheds():
+		return s.shedRow(st, o)
 	case st.op.Kind == record.Tidy:
 		return s.tidyRow(st, o)
 	case st.op.Kind == record.Adopt && o.state.IsZero(): // a listing of conflicts needs a key to list

@@ -56,7 +56,8 @@ type ageing struct {
 	asked    time.Duration     // the longest age that any of those asks for
 	lastView *view.View
 
-	rescue rescue
+	rescue   rescue
+	shedding shedding
 }
 
 // noteMilestone is called about once a second.

@@ -40,7 +40,9 @@ func (n *Node) reviewOrphans(now time.Duration) {
 	store.Review(n.replica.Seen(), n.barrier.CaughtUp(held) && n.barrier.HostHolds().Covers(held))
 	count := store.OrphanCount()
 	if count == 0 {
-		*r = rescue{open: r.open, sendAt: r.sendAt, hadAt: r.hadAt, losers: r.losers}
+		if r.count, r.wait, r.own = 0, 0, false; !n.ageing.shedding.on {
+			r.extra, r.surveyAt = 0, 0
+		}
 		return
 	}
 	if r.wait--; r.count == 0 || count < r.count {
@@ -72,6 +74,9 @@ func (n *Node) announceLosers(now time.Duration) {
 		r.hadAt = now
 	}
 	r.losers = r.hadAt != 0 && now-r.hadAt < fresh.MaxAge || store.HasForked() && n.barrier.Merging() && n.whole() && n.replica.Healthy()
+	if c := &n.expiry.reordering; c.open || c.row > 0 { // it needs them in their states, so no host may shed them
+		r.losers = true
+	}
 	n.relay.SetLosers(n.elector.Following().Epoch.Tag(), r.losers)
 }
 
@@ -81,19 +86,29 @@ func (n *Node) awaitsLosers() bool {
 }
 
 // rescueOrphans has a host act at once. A node that is stopping cannot keep to the pace either, and may never be back.
+// With no orphan left, the same pace carries the losers that a host sheds.
 func (n *Node) rescueOrphans(now time.Duration) {
 	r, store := &n.ageing.rescue, n.replica.Store()
-	if _, hosting := n.duty.(*order.Host); store.OrphanCount() == 0 || !r.own && !hosting && !n.retiring || r.open > 0 || now < r.sendAt {
+	_, hosting := n.duty.(*order.Host)
+	rescues := store.OrphanCount() > 0 && (r.own || hosting || n.retiring)
+	if !rescues && !n.ageing.shedding.on || r.open > 0 || now < r.sendAt {
 		return
 	}
-	rate, size := rescueBytes+r.extra, 0
+	rate := rescueBytes + r.extra
 	if n.retiring {
 		rate = mostRescueBytes
 	}
-	for sent := range record.InRequests(store.Orphans(max(rate/4, rescueBytes))) {
-		for i := range sent {
-			size += sent[i].Size()
+	var ops []record.Op
+	size, most := 0, max(rate/4, rescueBytes)
+	if rescues {
+		ops = store.Orphans(most)
+		for i := range ops {
+			size += ops[i].Size()
 		}
+	} else {
+		ops, size = n.nextShed(most)
+	}
+	for sent := range record.InRequests(ops) {
 		r.open++
 		n.front.Write(now, &order.Request{Ops: sent, Deadline: now + rescueWait*time.Second, Done: func(o order.Outcome) {
 			if r.open--; o.Fate == order.Saved && n.keeping.leaving && !n.replica.FillsGaps() { // the record may never come here

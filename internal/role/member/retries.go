@@ -58,6 +58,7 @@ func (n *Node) stepRetries(now time.Duration) (next time.Duration) {
 		n.reviewNotes(now)
 		n.moveHorizon(now)
 		n.reviewOrphans(now)
+		n.reviewLosers(now)
 		n.limitFreedList(now)
 	}
 	n.rescueOrphans(now)

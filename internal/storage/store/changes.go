@@ -82,7 +82,7 @@ func (l *changeLog) note(row int, before, after record.State) {
 			l.add(row, someWrites)
 		}
 	case after.SameVersion(before):
-		if isChore := before.HasHead() && !after.HasNewCell(before); !isChore || l.importing || l.overtakes(before, after) {
+		if isChore := (before.HasHead() || before.Forked()) && !after.HasNewCell(before); !isChore || l.importing || l.overtakes(before, after) {
 			l.add(row, lostWrites)
 		}
 	case l.importing, l.overtakes(before, after):

@@ -14,7 +14,8 @@ import (
 
 // collections has an index of each key that has rows under it. All of it follows from the states, so none is on disk.
 type collections struct {
-	byKey  map[string]*members
+	byKey  map[string]*members // but for the packed ones
+	packed packed
 	hidden int // rows that have cells which do not show
 	bytes  int64
 	owners rowSet // the rows whose keys may be in byKey, so that a write of a string need not look
@@ -49,6 +50,7 @@ type members struct {
 	lateChange uint64
 	lateBefore generation // the one after that of the last such row
 	loose      bool
+	queued     bool // see packed
 	// misstated says that the head's word on which lives show is not what the rows have. A merge can do that, and the host then corrects it.
 	misstated bool
 	*extras
@@ -135,6 +137,7 @@ func (s *Store) change(key []byte, edit func(m *members)) *members {
 		c.setLoose(m, false)
 	} else {
 		c.bytes += m.bytes()
+		c.noteUnpacked(m)
 	}
 	return m
 }
@@ -350,7 +353,7 @@ func (s *Store) pinned(key []byte) bool {
 // HasCollections reports whether any key has rows under it.
 func (s *Store) HasCollections() bool {
 	defer s.mu.read().RUnlock()
-	return len(s.collections.byKey) > 0
+	return len(s.collections.byKey)+s.collections.packed.count > 0
 }
 
 // Pinned is false only if the key's marker may be freed. It reads no disk.
@@ -363,7 +366,7 @@ func (s *Store) Pinned(key []byte) bool {
 // of that head. It takes constant time. Calls must not overlap.
 func (s *Store) Members(key []byte) (_ *collection.Index, _ record.Head, settled bool) {
 	defer s.mu.read().RUnlock()
-	if m := s.collections.byKey[string(key)]; m != nil {
+	if m := s.membersOf(key); m != nil {
 		return m.shown.Clone(), m.head, !s.unsettled(m)
 	}
 	return new(collection.Index), s.states.state(key).Head(), true
@@ -398,7 +401,7 @@ func (s *Store) Contested(key []byte, most int) (rows [][]byte) {
 // It is 0 unless that is all of them.
 func (s *Store) MemberCount(key []byte, head *record.Head) int {
 	defer s.mu.read().RUnlock()
-	if m := s.collections.byKey[string(key)]; m != nil && head.Since(&m.head, m.shown.Lives()) <= record.Hidden {
+	if m := s.membersOf(key); m != nil && head.Since(&m.head, m.shown.Lives()) <= record.Hidden {
 		return m.shown.Len()
 	}
 	return 0

@@ -117,7 +117,7 @@ const looksPerOp = 3
 // lookAtLives adds the op that a key needs, and says what to wait for before the next look. NotHeld is for the key's next change.
 func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontier.Frontier) (wait record.Hold) {
 	s := t.store
-	m := s.collections.byKey[string(key)]
+	m := s.membersOf(key)
 	if m == nil {
 		m = &members{head: s.states.lend(&t.loan, key).Head()}
 	}

@@ -27,7 +27,7 @@ type Roster struct {
 // Roster lists the rows under a key that some records may have written, if they have at most so many bytes. With nil it goes by all records.
 func (s *Store) Roster(key []byte, records frontier.Frontier, most int) (r Roster) {
 	defer s.mu.read().RUnlock()
-	m, room := s.collections.byKey[string(key)], SmallCollectionBytes
+	m, room := s.membersOf(key), SmallCollectionBytes
 	if m == nil {
 		return Roster{All: true}
 	}

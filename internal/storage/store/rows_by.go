@@ -35,7 +35,7 @@ func (r *rowSearch) note(head *record.Head, row []byte, state record.State) {
 func (s *Store) RowsBy(key []byte, records frontier.Frontier, most int) (rows [][]byte, done bool) {
 	defer s.mu.read().RUnlock()
 	c := &s.collections
-	m, r := c.byKey[string(key)], c.searches[string(key)]
+	m, r := s.membersOf(key), c.searches[string(key)]
 	if m == nil {
 		return nil, true
 	}

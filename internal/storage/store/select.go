@@ -76,6 +76,7 @@ type selection struct {
 	unsettled bool
 	loan      Loan
 	row       []byte
+	headOnly  members
 }
 
 var selections = sync.Pool{New: func() any { return new(selection) }}
@@ -95,7 +96,7 @@ func (sel *selection) run() *collection.Found {
 
 func (sel *selection) open(key []byte) collection.View {
 	s := sel.store
-	m := s.membersIn(sel.snapshot, key)
+	m := sel.members(key)
 	if m == nil || !m.head.Exists {
 		value, exists := sel.state(key).Value(nil)
 		return collection.View{Exists: exists, ValueBytes: len(value)}
@@ -114,6 +115,18 @@ func (sel *selection) open(key []byte) collection.View {
 		v.Lacks = func(records frontier.Frontier) bool { return parted(key, record.TiedTo(s.Needed(key, records))) }
 	}
 	return v
+}
+
+// members spares a read by name the work on a packed collection's other rows.
+func (sel *selection) members(key []byte) *members {
+	s := sel.store
+	if sel.query.By == collection.Name && sel.query.Combine == 0 && sel.snapshot < 0 && s.collections.byKey[string(key)] == nil {
+		if _, ok := s.packedAt(s.states.hash(key), key); ok {
+			sel.headOnly.head = sel.state(key).Head()
+			return &sel.headOnly
+		}
+	}
+	return s.membersIn(sel.snapshot, key)
 }
 
 // needWhole has the read refused if the copy may have only part of a command that wrote several rows of a key.
@@ -172,7 +185,7 @@ func (s *Store) membersIn(i int, key []byte) *members {
 			return m
 		}
 	}
-	return s.collections.byKey[string(key)]
+	return s.membersOf(key)
 }
 
 // Versions gives that of each key, and reads no history.

@@ -147,6 +147,9 @@ func (s *Store) joinLocked(group []record.Entry) {
 	s.states.prefetch(hashes[:len(group)], true)
 	for i := range group {
 		e := &group[i]
+		if s.collections.packed.count > 0 {
+			s.unpack(hashes[i], e.Key)
+		}
 		var losing []record.Sibling
 		fillsCut := s.history.orphans.fillsCut(e.State)
 		if fillsCut {
@@ -175,6 +178,7 @@ func (s *Store) joinLocked(group []record.Entry) {
 			s.follow(hashes[i], e)
 		}
 	}
+	s.packOldest()
 }
 
 // Mark notes that all in the store so far came from records in seen. An Export to
@@ -207,7 +211,7 @@ func (s *Store) Stats() Stats {
 		Tombstones:  s.states.markerCount(),
 		History:     s.history.entries,
 		Unsealed:    s.history.poolBytes(),
-		Bytes:       s.states.bytes() + s.collections.bytes + s.history.poolBytes() + s.history.archive.bytes(),
+		Bytes:       s.states.bytes() + s.collections.bytes + s.collections.packed.bytes() + s.history.poolBytes() + s.history.archive.bytes(),
 		Fingerprint: s.states.sum.with(s.history.sum, s.history.orphans.sum),
 	}
 }

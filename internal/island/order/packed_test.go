@@ -1,0 +1,112 @@
+package order
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+)
+
+// smallOne makes a collection of three members.
+func smallOne(t record.Type, n int) []record.Op {
+	key := fmt.Append(nil, "team:", n)
+	ops := []record.Op{record.OpenOp(t, key, 3)}
+	for i, name := range []string{"lat", "lon", "crew"} {
+		row := record.Op{Key: record.AppendRowKey(nil, t, key, name), Value: []byte([]string{"12.34567", "45.6789", "4"}[i])}
+		if t == record.TypeSet {
+			row.Value = nil
+		}
+		ops = append(ops, row)
+	}
+	return ops
+}
+
+// crowd writes more small collections than a store leaves unpacked.
+func (s *site) crowd() {
+	var ops []record.Op
+	for n := range 1100 {
+		ops = append(ops, record.OpenOp(record.TypeSet, fmt.Append(nil, n), 1), record.Op{Key: record.AppendRowKey(nil, record.TypeSet, fmt.Append(nil, n), "x")})
+	}
+	stamp := *s.stamp
+	other := newSite(99, &stamp)
+	other.do(ops...)
+	_ = other.store.Export(nil, s.store.Import)
+}
+
+func TestAPackedCollectionIsAsAnyOther(t *testing.T) {
+	t.Parallel()
+	types := []record.Type{record.TypeHash, record.TypeSet, record.TypeSortedSet, record.TypeString}
+	var worlds [2][2]*site
+	for w := range worlds {
+		stamp := new(int64(1e12))
+		worlds[w] = [2]*site{newSite(1, stamp), newSite(2, stamp)}
+	}
+	r := rand.New(rand.NewPCG(1, 1))
+	for step := range 120 {
+		at, ops, meets := r.IntN(2), randomWrite(r, types[step/30:][:1+step/15%2*(3-step/30)], fmt.Sprint(step)), r.IntN(4) == 0
+		var told [2]string
+		for w, sites := range worlds {
+			s := sites[at]
+			if w == 1 {
+				s.crowd()
+			}
+			old := collection.All(max(s.store.State(mergedKey).Type(), record.TypeHash), mergedKey)
+			old.Snapshot = s.store.BeginInspection(mergedKey, store.Part{Take: true}).Snapshot
+			before := contents(t, s.store)
+			if s.do(ops...); meets {
+				s.merge(sites[1-at])
+			}
+			s.tidyRows()
+			inSnapshot := s.store.Select(old.Keys, []*collection.Query{old}, &collection.Budget{Work: 100, Bytes: 1 << 20}, nil)[0].Found.Members
+			s.store.BeginInspection(mergedKey, store.Part{Snapshot: old.Snapshot, Release: true})
+			told[w] = fmt.Sprint(before, inSnapshot, contents(t, s.store), s.losers(0))
+		}
+		if told[0] != told[1] {
+			t.Fatalf("step %d gives %s, and with a packed collection %s", step, told[0], told[1])
+		}
+	}
+}
+
+func TestManySmallCollectionsTakeLittleMoreThanTheirRows(t *testing.T) {
+	t.Parallel()
+	const count = 20_000
+	s := newSite(1, new(int64(1e12)))
+	for n := range count {
+		s.do(smallOne(record.TypeHash, n)...)
+	}
+	if each := s.store.Stats().Bytes / count; each > 400 {
+		t.Errorf("each takes %d bytes", each)
+	}
+}
+
+// BenchmarkColdCollections has far more small collections than stay unpacked, and picks among them evenly.
+func BenchmarkColdCollections(b *testing.B) {
+	const count = 200_000
+	for _, t := range []record.Type{record.TypeHash, record.TypeSet, record.TypeSortedSet} {
+		s, r := newSite(1, new(int64(1e12))), rand.New(rand.NewPCG(1, 1))
+		for n := range count {
+			s.do(smallOne(t, n)...)
+		}
+		read := func(by collection.Way) func(*testing.B) {
+			return func(b *testing.B) {
+				for b.Loop() {
+					q := collection.All(t, fmt.Append(nil, "team:", r.IntN(count)))
+					q.By, q.Gives, q.Names = by, collection.Values, [][]byte{[]byte("crew")}
+					s.store.Select(q.Keys, []*collection.Query{q}, &collection.Budget{Work: 100, Bytes: 1 << 20}, nil)
+				}
+				b.ReportMetric(float64(s.store.Stats().Bytes)/count, "B/key")
+			}
+		}
+		b.Run(t.String()+"/one member", read(collection.Name))
+		b.Run(t.String()+"/whole", read(collection.Rank))
+		b.Run(t.String()+"/write", func(b *testing.B) {
+			for b.Loop() {
+				ops := smallOne(t, r.IntN(count))
+				s.do(record.OpenOp(t, ops[0].Key, 1), ops[3])
+			}
+		})
+	}
+}

@@ -66,6 +66,9 @@ func (a *Absences) Join(b *Absences) *Absences {
 // Claimed lists, in order, the nodes that are said to lack some records.
 func (a *Absences) Claimed() []string { return slices.Sorted(maps.Keys(a.claims)) }
 
+// HasClaims reports whether there is such a node.
+func (a *Absences) HasClaims() bool { return len(a.claims) > 0 }
+
 // Untold is the records that a node lacks, once every other that may have them has vouched for that.
 func (a *Absences) Untold(node string) frontier.Frontier { return a.claims[node].untold }
 

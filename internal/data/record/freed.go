@@ -28,6 +28,8 @@ type Floor struct {
 	// Lag is for a holder that has the times but not all the records, and so may yet get keys from before those times.
 	// A key of which it has not heard keeps a version that is earlier by so much. No logged floor has a lag.
 	Lag int64
+	// Partial is nil, or has Records and more: what all the nodes of one island have held while others were away. See unseen.go.
+	Partial frontier.Frontier
 }
 
 // No version may fall when a marker goes, so a key with no sibling has one that is above every freed
@@ -59,7 +61,8 @@ func (f *Floor) Join(g *Floor) *Floor {
 	if f.Era < g.Era {
 		f, g = g, f
 	}
-	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times, max(f.Size, g.Size), f.Late.join(g.Late), f.Lag}
+	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times, max(f.Size, g.Size), f.Late.join(g.Late), f.Lag, nil}
+	joined.SetPartial(f.Partial.Union(g.Partial))
 	if f.Era == g.Era {
 		for i := range rungs {
 			joined.Times[i] = max(f.Times[i], g.Times[i])
@@ -80,15 +83,19 @@ func (f *Floor) FreesBefore() int64 { return f.Times[freesBefore] }
 func (f *Floor) whole() bool { return f.Records.Len() >= f.Size }
 
 // hasLate is added to Era in the encoding, where Late then follows Size. Floors from before disk format 7 lack it.
-const hasLate = 1 << 32
+// With hasPartial, that comes last.
+const hasLate, hasPartial = 1 << 32, 1 << 33
 
 // Append appends the encoding of f.
 func (f *Floor) Append(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(f.Records.Append(b), f.Era+hasLate), f.Size)
+	b = wire.AppendUint(wire.AppendUint(f.Records.Append(b), f.Era+hasLate+flag(len(f.Partial) > 0, hasPartial)), f.Size)
 	b = wire.AppendInt(f.Late.Records.Append(b), f.Late.Until)
 	var last int64
 	for _, t := range f.Times {
 		b, last = wire.AppendInt(b, last-t), t
+	}
+	if len(f.Partial) > 0 {
+		b = f.Partial.Append(b)
 	}
 	return b
 }
@@ -96,7 +103,8 @@ func (f *Floor) Append(b []byte) []byte {
 // ReadFloor is the reverse of Append.
 func ReadFloor(r *wire.Reader) *Floor {
 	f := &Floor{Records: frontier.Read(r), Era: r.Uint(), Size: r.Uint()}
-	if f.Era >= hasLate {
+	partial := f.Era&hasPartial != 0
+	if f.Era &^= hasPartial; f.Era >= hasLate {
 		f.Era, f.Late = f.Era-hasLate, Late{frontier.Read(r), r.Int()}
 	}
 	var last int64
@@ -105,6 +113,9 @@ func ReadFloor(r *wire.Reader) *Floor {
 			r.Fail()
 		}
 		f.Times[i] = last
+	}
+	if partial {
+		f.SetPartial(frontier.Read(r))
 	}
 	return f
 }
@@ -193,14 +204,15 @@ func (s State) Freed(dot frontier.Dot) State {
 // Above is s as it must be joined to held, which is the key's state at a holder of the floor.
 // It leaves out the writes in the floor that held no longer names.
 func (f *Floor) Above(s, held State) State {
-	if f == nil || len(f.Records) == 0 {
+	if f == nil || len(f.Records)+len(f.Partial) == 0 {
 		return s
 	}
-	gone := func(d frontier.Dot) bool { return !held.hasSeen(d) && f.Records.Has(d) }
+	taken := f.OfRows()
+	gone := func(d frontier.Dot) bool { return !held.hasSeen(d) && taken.Has(d) }
 	if !slices.ContainsFunc(s.context(), gone) && !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return gone(a.Dot) }) {
 		return s
 	}
-	return stateOf(slices.DeleteFunc(slices.Clone(s.context()), func(d frontier.Dot) bool { return gone(d) && f.Records.HasRange(upTo(d)) }), s.WithoutSiblings(gone).siblings)
+	return stateOf(slices.DeleteFunc(slices.Clone(s.context()), func(d frontier.Dot) bool { return gone(d) && taken.HasRange(upTo(d)) }), s.WithoutSiblings(gone).siblings)
 }
 
 // WithoutSiblings is s once some of its writes have been replaced.

@@ -42,6 +42,11 @@ func (h *Holders) HoldOfString(births []frontier.Dot, notice frontier.Dot) Hold 
 	})
 }
 
+// Gone is a Gone that goes by h.
+func (h *Holders) Gone(births []frontier.Dot, notice frontier.Dot) bool {
+	return h.HoldOfString(births, notice) == NotHeld
+}
+
 func (h *Holders) hold(notice frontier.Dot, hasBirths func(untold frontier.Frontier) bool) Hold {
 	if !h.Here.Has(notice) {
 		return HeldHere

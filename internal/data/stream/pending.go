@@ -46,6 +46,12 @@ func only(keep func(delivery) bool, all iter.Seq[delivery]) iter.Seq[delivery] {
 	return func(yield func(delivery) bool) { all(func(d delivery) bool { return !keep(d) || yield(d) }) }
 }
 
+// EntryOf gives the name of the entry's row, for that row itself or a delivery's.
+func EntryOf(row string) (entry string, ok bool) {
+	rest, entry := row[:max(len(row)-nameBytes, 0)], row[max(len(row)-nameBytes, 0):]
+	return entry, isEntryName(row) || strings.HasPrefix(rest, ofGroup) && strings.HasSuffix(rest, " "+pendingRow) && isEntryName(entry)
+}
+
 // OwnerOf is what an index keeps beside the name of a delivery's row: a hash of its consumer.
 func OwnerOf(t record.Type, name, value []byte) (owner float64, isDelivery bool) {
 	if t != record.TypeStream || !bytes.HasSuffix(name[:max(len(name)-nameBytes, 0)], []byte(pendingRow)) {

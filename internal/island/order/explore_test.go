@@ -269,7 +269,7 @@ func (x *islands) RunChores(at, now int) {
 	}
 	sheds, _, _ := x.sites[at].store.NextSpare(0, 1<<20, x.sites[at].Gone)
 	x.do(at, now, sheds...)
-	keys, _, _ := x.sites[at].store.Freeable(0, 100)
+	keys, _, _ := x.sites[at].store.Freeable(0, 100, nil)
 	for _, key := range keys {
 		x.do(at, now, record.Op{Kind: record.Free, Key: key})
 	}

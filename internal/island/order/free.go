@@ -5,7 +5,8 @@ import "atoll/internal/data/record"
 // free replaces a marker with a state that has no sibling. The key may have been written since the op was made.
 func (s *sequencer) free(st *step) record.Result {
 	key, state := st.op.Key, s.state(st)
-	if !s.store.Floor().Frees(state.Without(s.store.Horizon())) || len(s.drafts.byKey[string(key)]) > 0 || s.store.Pinned(key) {
+	frees := s.store.Floor().Frees(state.Without(s.store.Horizon())) || state.Unmissed(s.Gone)
+	if !frees || len(s.drafts.byKey[string(key)]) > 0 || s.store.Pinned(key) {
 		s.add(key, record.State{}, nil)
 		return record.Result{Status: record.Skipped}
 	}

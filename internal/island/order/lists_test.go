@@ -203,7 +203,7 @@ func TestAQueueThatIsFilledAndEmptiedStaysSmall(t *testing.T) {
 			floor := s.store.Floor().Next(s.held, *s.stamp)
 			s.do(floor.Op())
 			s.store.Holds(s.held)
-			keys, _, _ := s.store.Freeable(0, 1e6)
+			keys, _, _ := s.store.Freeable(0, 1e6, nil)
 			for _, key := range keys {
 				s.do(record.Op{Kind: record.Free, Key: key})
 			}

@@ -19,7 +19,8 @@ type opened struct {
 	stamp int64
 	edit  record.Edit
 
-	byCommand      bool // of a stream, which chooses how its rows merge
+	birth          frontier.Dot // of the entry whose row, or delivery, that command is removing; see record/unseen.go
+	byCommand      bool         // of a stream, which chooses how its rows merge
 	changed, added bool
 	event          record.Event // of the last row that has changed
 
@@ -197,6 +198,7 @@ func (s *sequencer) wholeRow(state record.State, hidden []record.Sibling) (recor
 		if !row.hadValue && s.unheld(o.step.op.Key, &o.head) != nil {
 			o.head.Follow(state, dot)
 		}
+		state.NameBirth(dot, o.birth)
 		e := &o.edit
 		e.Follows = frontier.Dot{Origin: dot.Origin, Seq: max(s.firstDot.Seq-1, 1)}
 		next, lost := s.judging(o.step.op.Key, &o.head).Rejoined(o.head.Unaged(o.kind, row.whole, s.store.Horizon()), state, e, &o.step.op, dot)

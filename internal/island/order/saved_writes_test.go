@@ -106,7 +106,7 @@ func (x *tale) run(words []string) {
 	case "tidies":
 		s.tidyAll(x.holders(s))
 	case "frees":
-		keys, _, _ := s.store.Freeable(0, 100)
+		keys, _, _ := s.store.Freeable(0, 100, nil)
 		for _, key := range keys {
 			s.doAny([]record.Op{{Kind: record.Free, Key: key}})
 		}

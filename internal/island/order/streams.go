@@ -230,8 +230,21 @@ func (s *sequencer) putRow(st *step, name string, value []byte, how record.Mergi
 	}
 	if !s.overflows() {
 		s.weighRow(row)
+		if value == nil {
+			s.opened.birth = s.birthOfEntry(st.op.Key, name)
+		}
 		s.moveRow(row)
+		s.opened.birth = frontier.Dot{}
 	}
+}
+
+// birthOfEntry is the write that first gave the ID in a row's name. It is zero if that is unknown, or if no node is away.
+func (s *sequencer) birthOfEntry(key []byte, row string) frontier.Dot {
+	entry, ok := stream.EntryOf(row)
+	if !ok || !s.store.Absences().HasClaims() {
+		return frontier.Dot{}
+	}
+	return s.state(&step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeStream, key, entry)}}).Birth()
 }
 
 func (s *sequencer) viewOfStream(st *step, head *record.Head, draft *draftIndex, w wholeness) *collection.View {

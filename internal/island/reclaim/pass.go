@@ -44,7 +44,7 @@ func (p *pass) dueAt(s *store.Store) time.Duration {
 func (p *pass) restart() { p.under, p.wanted = nil, true }
 
 // next gives the ops of a request, if one is due. It is then open.
-func (p *pass) next(now time.Duration, s *store.Store) (ops []record.Op) {
+func (p *pass) next(now time.Duration, s *store.Store, holders *record.Holders) (ops []record.Op) {
 	if now < p.dueAt(s) {
 		return nil
 	}
@@ -53,7 +53,7 @@ func (p *pass) next(now time.Duration, s *store.Store) (ops []record.Op) {
 			p.under, p.met = s.Floor(), false
 		}
 		var waiting bool
-		p.keys, p.row, waiting = s.Freeable(p.row, requestMarkers)
+		p.keys, p.row, waiting = s.Freeable(p.row, requestMarkers, holders)
 		p.met = p.met || waiting
 		p.needed = p.met || p.needed && p.row > 0
 	}

@@ -64,6 +64,7 @@ type Reclaimer struct {
 
 	round
 	lives
+	partial        partial
 	lookAt, callAt time.Duration
 	hurryAt        time.Duration // no call comes early before then
 	raising        bool
@@ -84,8 +85,8 @@ func (r *Reclaimer) Step(now time.Duration) (next time.Duration) {
 		r.stepRound(now)
 		r.reviewHolders()
 	}
-	if ops := r.pass.next(now, r.Store()); len(ops) > 0 {
-		r.Write(now+writeLimit, ops, func() { r.pass.open, r.owed = false, roundsToDrop })
+	if ops := r.pass.next(now, r.Store(), &r.holders); len(ops) > 0 {
+		r.Write(now+writeLimit, ops, func() { r.pass.open, r.owed, r.partial.owed = false, roundsToDrop, true })
 	}
 	return min(now+lookGap, r.pass.dueAt(r.Store()))
 }
@@ -101,6 +102,8 @@ func (r *Reclaimer) stepRound(now time.Duration) {
 		r.cleared, r.from, r.owed = r.goal, nil, max(r.owed-1, 0)
 		r.pass.roundTook(now, now-r.beganAt)
 		r.raise(now, next)
+	case r.partial.goal != nil && r.holders.Here.Covers(r.partial.goal):
+		r.endPartialRound(now)
 	case now >= r.callAt:
 		r.call(now, floor)
 	case now >= r.hurryAt && r.Store().NeedsRollNow():
@@ -120,9 +123,10 @@ func (r *Reclaimer) call(now time.Duration, floor *record.Floor) {
 		r.Call()
 	}
 	if r.noteAbsences(now, away, gap); len(away) > 0 {
-		r.pass.rate = 0 // no round will say whether the links have room
+		r.callPartialRound(now)
 		return
 	}
+	r.partial.goal, r.partial.owed = nil, false
 	if r.countMarkers(now); r.from == nil && r.pass.needed && (floor.FreesBefore() < r.until || r.owed > 0) {
 		r.from, r.goal, r.beganAt = floor, r.Held(), now
 	}

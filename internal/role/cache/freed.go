@@ -31,7 +31,7 @@ func appendFloorChange(b []byte, before, after *record.Floor) []byte {
 	if b = wire.AppendBool(b, before != after); before == after {
 		return b
 	}
-	times := record.Floor{Era: after.Era, Times: after.Times, Late: after.Late}
+	times := record.Floor{Era: after.Era, Times: after.Times, Late: after.Late, Partial: after.Partial}
 	return appendChange(wire.AppendInt(times.Append(b), after.Lag), cmp.Or(before, record.NoFloor).Records, after.Records)
 }
 

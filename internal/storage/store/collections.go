@@ -32,6 +32,7 @@ type collections struct {
 	loose       btree.Set[string]                 // the streams that may have work for one; see streams.go
 	anyLoose    atomic.Bool
 	awaiting    awaiting
+	unseenMade  uint64 // see UnseenMarkers
 	searches    map[string]*rowSearch
 
 	coder  record.Coder
@@ -172,6 +173,9 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 		return
 	}
 	changed, owner := s.states.log.rowChanged, record.Owner(e.Key)
+	if changed && state.NamesBirth() {
+		s.collections.unseenMade++
+	}
 	hadBuried := false
 	m := s.change(owner, func(m *members) {
 		hadBuried = m.extras != nil && m.buried.Len() > 0

@@ -33,7 +33,7 @@ func (f *fingerprint) replace(key record.Digest, before, after record.State) {
 // WholeFingerprint also has the markers and the replaced writes, which nodes forget at different moments. It reads every key.
 func (s *Store) WholeFingerprint() [16]byte {
 	var sum fingerprint
-	s.eachState(func(row int, state record.State) {
+	s.eachState(false, func(row int, state record.State) {
 		sum.add(record.DigestOf(s.states.keyAt(nil, uint32(row))).WithState(state))
 	})
 	defer s.mu.read().RUnlock()

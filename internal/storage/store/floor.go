@@ -48,11 +48,14 @@ func (f *floors) enforce(held frontier.Frontier) {
 	}
 	old, next := f.get(), *f.noted
 	next.Records = next.Records.Intersect(held).Union(old.Records)
-	f.behind.Store(!slices.Equal(next.Records, f.noted.Records))
-	if f.behind.Load() && next.Era == old.Era {
+	next.SetPartial(next.Partial.Intersect(held).Union(old.Partial))
+	lacksRecords := !slices.Equal(next.Records, f.noted.Records)
+	f.behind.Store(lacksRecords || !next.OfRows().Covers(f.noted.Partial))
+	if lacksRecords && next.Era == old.Era {
 		next.Lag = next.MissingSince() - old.MissingSince()
 	}
-	if next.Times != old.Times || next.Lag != old.Lag || next.Era != old.Era || !old.Late.Covers(next.Late) || !slices.Equal(next.Records, old.Records) {
+	if next.Times != old.Times || next.Lag != old.Lag || next.Era != old.Era || !old.Late.Covers(next.Late) || !slices.Equal(next.Records, old.Records) ||
+		!slices.Equal(next.Partial, old.Partial) {
 		f.inForce.Store(&next)
 	}
 }
@@ -85,7 +88,11 @@ func (f *floors) export(x *export) {
 	if f.noted == nil {
 		return
 	}
+	for partial := range slices.Chunk(f.noted.Partial, record.FloorRanges) {
+		x.addNote(record.OfFloor, unlogged((&record.Floor{Partial: partial}).Append(nil)))
+	}
 	piece := *f.noted
+	piece.Partial = nil
 	for rest := piece.Records; ; {
 		n := min(len(rest), record.FloorRanges)
 		piece.Records, rest = rest[:n], rest[n:]

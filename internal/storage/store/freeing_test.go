@@ -70,7 +70,7 @@ func (n *twin) raise(by *record.Floor) {
 }
 
 func (n *twin) free() (freed int) {
-	keys, _, _ := n.freeing.Freeable(0, 1<<30)
+	keys, _, _ := n.freeing.Freeable(0, 1<<30, nil)
 	for _, key := range keys {
 		n.onlyFreeing(key, n.freeing.State(key).Freed(n.next))
 	}

@@ -24,14 +24,14 @@ func (s *Store) Markers() (now int, ever uint64) {
 func (t *states) markerCount() int { return t.rows.len - t.unusedRows - t.live }
 
 // Freeable lists the keys whose markers a host may free, from a row on. It looks at so many markers, and gives the next row, or 0 at the end.
-// waiting says that some of those markers need a higher floor before they can go.
-func (s *Store) Freeable(from, look int) (keys [][]byte, next int, waiting bool) {
+// waiting says that some of those markers need a higher floor before they can go. holders may be nil.
+func (s *Store) Freeable(from, look int, holders *record.Holders) (keys [][]byte, next int, waiting bool) {
 	defer s.mu.read().RUnlock()
 	floor := s.Floor()
 	next = s.states.eachMarker(from, look, func(row int, state record.State) {
 		state = state.Without(s.history.horizon.Horizon)
-		frees := floor.Frees(state)
-		if !frees && (waiting || state.Shows() || floor.Replaces(state)) {
+		frees := floor.Frees(state) || holders != nil && state.Unmissed(holders.Gone)
+		if !frees && (waiting || state.Shows() || s.states.replaced(floor, row, state)) {
 			return
 		}
 		if key := s.states.keyAt([]byte{}, uint32(row)); !s.pinned(key) {
@@ -41,6 +41,17 @@ func (s *Store) Freeable(from, look int) (keys [][]byte, next int, waiting bool)
 		}
 	})
 	return keys, next, waiting
+}
+
+// replaced reports whether a floor says all that the state in a row does.
+func (t *states) replaced(by *record.Floor, row int, state record.State) bool {
+	return by.Replaces(state) || t.members.has(row) && by.ReplacesRow(state)
+}
+
+// UnseenMarkers counts those that have ever been made of which absent nodes may know nothing; see record.State.Unmissed.
+func (s *Store) UnseenMarkers() uint64 {
+	defer s.mu.read().RUnlock()
+	return s.collections.unseenMade
 }
 
 // MayHaveHistory is false only if no loser of key is archived, or waits to be. It reads no disk.
@@ -123,7 +134,7 @@ func (s *Store) Reap() {
 		for more && len(rows) < reapRows {
 			stripe := s.mu.read()
 			from = t.eachMarker(from, entriesPerTurn, func(row int, state record.State) {
-				if floor.Replaces(state) {
+				if t.replaced(floor, row, state) {
 					rows = append(rows, uint32(row))
 				}
 			})
@@ -148,7 +159,7 @@ func (s *Store) dropRows(rows run, floor *record.Floor) {
 				t.prefetchRows(turn[i:min(i+groupSize, len(turn))])
 			}
 			// A key with history stays, since a listing of conflicts goes by rows.
-			if key = t.keyAt(key, row); floor.Replaces(t.lend(loan, key)) && !s.pinned(key) {
+			if key = t.keyAt(key, row); t.replaced(floor, int(row), t.lend(loan, key)) && !s.pinned(key) {
 				if t.snapshots.have(int(row)) {
 					t.reaper.floor, t.reaper.reaped = nil, nil // so it looks again later
 					continue

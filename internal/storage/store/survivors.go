@@ -13,30 +13,41 @@ import (
 // node's has. So a parcel for it ends with the survivors: the writes in the floor that are still siblings. The
 // copy drops all others. That is true at any time and for any copy, so it is as safe to repeat as a join.
 //
-//	note = range, count, the distance of each seq from the last; or empty, after the last note
+// A copy that lacks part of a partial floor gets such a list of the rows alone.
+//
+//	note = range, count, the distance of each seq from the last; or after the last note: empty, or one byte for a list of rows
 const seqsPerNote = 4096
 
 // survivors is what has come of such a list.
 type survivors struct {
-	of    frontier.Frontier
-	seqs  map[frontier.Origin][]uint64 // sorted
-	whole bool
+	of     frontier.Frontier
+	seqs   map[frontier.Origin][]uint64 // sorted
+	whole  bool
+	ofRows bool
 }
 
 // ExportSurvivors emits the chunks that must end a parcel for a holder of have, if there are any.
 // They must follow all that the store has taken in by the time that it returns.
 func (s *Store) ExportSurvivors(have frontier.Frontier, emit func(chunk []byte) error) error {
-	floor := s.Floor().Records
-	if have.Covers(floor) {
+	floor := s.Floor()
+	if !have.Covers(floor.Records) {
+		if err := s.ExportFreedTimes(emit); err != nil {
+			return err
+		} else if err := s.exportSurvivors(floor.Records, false, emit); err != nil {
+			return err
+		}
+	}
+	if have.Covers(floor.Partial) {
 		return nil
 	}
-	if err := s.ExportFreedTimes(emit); err != nil {
-		return err
-	}
+	return s.exportSurvivors(floor.Partial, true, emit)
+}
+
+func (s *Store) exportSurvivors(floor frontier.Frontier, ofRows bool, emit func(chunk []byte) error) error {
 	x := export{store: s, emit: emit}
 	defer x.out.release()
 	seqs := map[frontier.Origin][]uint64{}
-	s.eachState(func(_ int, state record.State) {
+	s.eachState(ofRows, func(_ int, state record.State) {
 		for d := range state.Writes {
 			if floor.Has(d) {
 				seqs[d.Origin] = append(seqs[d.Origin], d.Seq)
@@ -64,26 +75,26 @@ func (s *Store) ExportSurvivors(have frontier.Frontier, emit func(chunk []byte) 
 			seqs[r.Origin], r.First = left[n:], part.Last+1
 		}
 	}
-	x.addNote(record.OfSurvivors, unlogged(nil))
+	x.addNote(record.OfSurvivors, unlogged(make([]byte, count(ofRows))))
 	return emit(x.out.finish())
 }
 
-// eachState visits the rows in short turns with a read lock.
-func (s *Store) eachState(visit func(row int, state record.State)) {
-	for row := 0; s.turnOfStates(row, visit); row += entriesPerTurn {
+// eachState visits all rows, or just those of members, in short turns with a read lock.
+func (s *Store) eachState(onlyMembers bool, visit func(row int, state record.State)) {
+	for row := 0; s.turnOfStates(row, onlyMembers, visit); row += entriesPerTurn {
 	}
 }
 
 // turnOfStates is one such turn. It reports whether rows are left.
-func (s *Store) turnOfStates(first int, visit func(row int, state record.State)) (more bool) {
+func (s *Store) turnOfStates(first int, onlyMembers bool, visit func(row int, state record.State)) (more bool) {
 	defer s.mu.read().RUnlock()
 	var coder record.Coder
 	t := &s.states
 	for row := first; row < min(first+entriesPerTurn, t.rows.len); row++ {
-		if row%groupSize == 0 {
+		if row%groupSize == 0 && (!onlyMembers || t.members.word(row) != 0) {
 			t.prefetchFrom(row)
 		}
-		if !t.unused.has(row) {
+		if !t.unused.has(row) && (!onlyMembers || t.members.has(row)) {
 			_, rest := t.key(t.cell(t.rows.at(row).at))
 			state, _ := t.decode(&coder, rest)
 			visit(row, state)
@@ -94,7 +105,7 @@ func (s *Store) turnOfStates(first int, visit func(row int, state record.State))
 
 func (v *survivors) add(note *record.Sibling) {
 	r := wire.NewReader(note.Held())
-	if v.whole = r.Len() == 0; v.whole {
+	if v.whole, v.ofRows = r.Len() <= 1, r.Len() == 1; v.whole {
 		return
 	}
 	part := frontier.ReadRange(r)
@@ -134,12 +145,14 @@ func (s *Store) keepOnlySurvivors(outer sync.Locker) {
 	list := h.survivors
 	h.survivors = survivors{}
 	h.floors.enforce(h.floors.expected)
-	s.states.reaper.noteLoss(list.of)
+	if !list.ofRows {
+		s.states.reaper.noteLoss(list.of)
+	}
 	s.mu.unlock()
 	outer.Unlock()
 	for row, more := 0, true; more; row += entriesPerTurn {
 		var changes []record.Entry
-		more = s.turnOfStates(row, func(row int, state record.State) {
+		more = s.turnOfStates(row, list.ofRows, func(row int, state record.State) {
 			if kept := state.WithoutSiblings(list.lack); !state.Covers(kept) {
 				changes = append(changes, record.Entry{Key: s.states.keyAt(nil, uint32(row)), State: kept.Clone()})
 			}

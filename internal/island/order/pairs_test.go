@@ -29,6 +29,7 @@ var starts = map[string]string{
 	"hash":    "HSET k a 1 b 2; HSET j b 3 c 4; EXPIRE k 600",
 	"set":     "SADD k a b; SADD j b c",
 	"zset":    "ZADD k 1 a 2 b; ZADD j 3 b 4 c",
+	"list":    "RPUSH k a b; RPUSH j c d",
 	"stream":  "XADD k 1-* f a; XADD k 2-* f b; XGROUP CREATE k g 0; XREADGROUP GROUP g ann COUNT 1 STREAMS k >; XADD j 3-* f c",
 }
 
@@ -156,7 +157,9 @@ func factsOf(s order.Site) facts {
 			continue
 		}
 		for _, m := range membersOf(s, key) {
-			if state.Type() != record.TypeStream || !bookkeeping.MatchString(m.Name) {
+			if state.Type() == record.TypeList { // its place depends on the host
+				all[fmt.Sprintf("%s list %q", key, m.Value)] = "there"
+			} else if state.Type() != record.TypeStream || !bookkeeping.MatchString(m.Name) {
 				all[fmt.Sprintf("%s %s %q", key, state.Type(), m.Name)] = fmt.Sprintf("%q %v", m.Value, m.Score)
 			}
 		}

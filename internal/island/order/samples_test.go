@@ -27,6 +27,9 @@ var samples = lines(`
 	SADD k a; SADD k c; SREM k a; SREM k a b; SPOP k 9; SMOVE k j a; SMOVE j k c; SUNIONSTORE k k j; SINTERSTORE k j; SDIFFSTORE k j k
 	ZADD k 3 a; ZADD k 4 a 0 c; ZINCRBY k 10 a; ZREM k a; ZREMRANGEBYRANK k 0 -1; ZREMRANGEBYSCORE k 0 1; ZREMRANGEBYLEX k - +
 	ZPOPMIN k; ZPOPMAX k; ZMPOP 2 i k MIN; ZRANGESTORE k j 0 -1; ZUNIONSTORE k 2 k j; ZINTERSTORE k 1 j; ZDIFFSTORE k 2 j k
+	BZPOPMIN i k 0; BZPOPMAX k 0; BZMPOP 0 1 k MIN COUNT 2
+	LPUSH k l; RPUSH k r; LPUSHX k lx; RPUSHX k rx; LINSERT k AFTER a i; LSET k 0 s; LREM k 0 b; LTRIM k 1 -1; LPOP k; RPOP k 2; LMPOP 2 i k RIGHT
+	LMOVE k j LEFT RIGHT; RPOPLPUSH j k; BLPOP k 0; BRPOP i k 0; BLMPOP 0 1 k LEFT; BLMOVE j k LEFT LEFT 0; BRPOPLPUSH k j 0
 	GEOADD k 1 1 a; GEOSEARCHSTORE k j FROMLONLAT 0 0 BYRADIUS 30000 km; GEORADIUS j 0 0 30000 km STORE k; GEORADIUSBYMEMBER j c 30000 km STORE k
 	ATOLL.LOAD k hash SET 0 a 30; ATOLL.LOAD k zset REPLACE 0 a 31; ATOLL.LOAD k set FILL 0 c x
 	XADD k 5-* f v; XADD k MAXLEN 1 6-* f w; XDEL k ENTRY; XTRIM k MAXLEN 0; XACK k g ENTRY; XCLAIM k g bob 0 ENTRY; XAUTOCLAIM k g cat 0 0
@@ -88,7 +91,8 @@ func TestTheResendGuardCoversEveryWriteThatDoesMoreIfItRunsTwice(t *testing.T) {
 		for _, command := range append(p.writes(), "XREADGROUP GROUP g ann COUNT 1 NOACK STREAMS k >", "XREADGROUP GROUP g ann COUNT 1 BLOCK 0 NOACK STREAMS k >") {
 			once, twice := p.inOrder(command), p.inOrder(command, command)
 			renumbers := strings.HasPrefix(command, "XGROUP SETID") // which no app sees
-			if !maps.Equal(once, twice) && !renumbers && !server.Unrepeatable(bytes.Fields([]byte(command))...) {
+			blocks := command[0] == 'B'                             // what its first attempt has popped goes back, or is in the other list
+			if !maps.Equal(once, twice) && !renumbers && !blocks && !server.Unrepeatable(bytes.Fields([]byte(command))...) {
 				t.Errorf("%s leaves %v, and then %v", command, once, twice)
 			}
 		}

@@ -37,3 +37,13 @@ A line that is strictly served one by one would give one job for each round trip
 I also thought of letting the third in line take the third item at once. A client of a crashed node would then pin the oldest item while later ones pass, and a single worker would get its jobs out of order.
 
 A client can close while its pop is on its way. The node then sends the reply's first byte, as it does for other writes, which tells a closed client from one that has only closed its sending side. It puts the item back under its old name.
+
+## A pop in doubt
+
+Six workers on three nodes took 2,864 jobs through six faults. Seven were lost, all to a `BRPOP` that had ended `UNCERTAIN` when a cache's keeper was killed or paused. The three splits lost none, and I took that for a rule, since each side still has the job. The next run lost two: a far worker's pop had taken a job that was pushed just before the cut, and so had never reached its side.
+
+| Option | Verdict |
+|---|---|
+| Every blocked pop under an ID | Not built. Its note keeps the job for 11 minutes, so 150 jobs of 1 KiB a second would fill the island's room for IDs. An app can still ask for it. |
+| A move to a hidden list, and a second write once the reply is sent | Not built. It would also survive the node's crash, at over twice the cost of every job. |
+| The host remembers each connection's last job, and the node asks for it and puts it back | Chosen. It costs no write unless there is a doubt, and lasts until the host's process ends. The node asks each new host, until the mesh has been whole for a minute. |

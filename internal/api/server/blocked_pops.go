@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"atoll/internal/api/watch"
@@ -134,78 +133,25 @@ func (c *conn) nextPopTry() time.Duration {
 	return math.MaxInt64
 }
 
-// leaveLine follows the reply, or the end of the connection. The host needs word only if it would keep members for this client.
-func (c *conn) leaveLine(timedOut, served bool) {
+// leaveLine follows the reply, or the end of the connection.
+func (c *conn) leaveLine(k *call) {
 	b := c.blockedPop
 	c.blockedPop = nil
-	if c.server.popLines.leave(&b.popper); timedOut {
+	switch c.server.popLines.leave(&b.popper); {
+	case k.cmd == waitingCommand && c.now >= b.until:
 		c.timedOutAt = c.now
-	} else if !served && b.waiter.Again {
-		q := b.query
-		q.Keys, q.Limit = [][]byte{[]byte(b.popper.keys[0].key)}, 0
-		op := record.Op{Kind: record.Select, Key: q.Keys[0], Value: collection.Waiter{ID: b.waiter.ID}.Append(q.Append(nil)), Cond: record.Derived}
-		c.server.backend.Write(&order.Request{Ops: []record.Op{op}, Deadline: c.now + c.server.hold, Done: func(order.Outcome) {}})
+	case k.isInDoubt() && b.form != movedItem:
+		c.popID = 0 // so that the host keeps what this one was given
+		go c.server.takeBack(b)
+	case !c.attempt.served && b.waiter.Again: // or the host would keep members for it
+		c.server.tellLeft(b, func(order.Outcome) {})
 	}
 }
 
-// putBackIfGone comes before a try is answered, and reports whether it may be. A client that has
-// closed while its pop was on its way gets nothing, and the members go back to their places.
-func (c *conn) putBackIfGone(k *call) (settled bool) {
-	f, b := k.flight, c.blockedPop
-	if !k.inLine || f == nil || !f.landed.Load() {
-		return true
-	}
-	ops := b.putBackOps(f, k.first, k.end)
-	if len(ops) == 0 || !c.mayHaveLeft(f) {
-		return true
-	}
-	stays, sure := c.stays(f, false)
-	if !sure && c.now < k.arrived+c.server.backstop {
-		c.wakeBy(c.now + farewellPoll)
-		return false
-	}
-	if !stays || !sure {
-		c.sock.deaf.Store(true)
-		c.server.putBack(ops)
-	}
-	return true
-}
-
-// putBackOps undo a try that has landed. A move needs none, since its item is in a list.
-func (p *pop) putBackOps(f *flight, first, end int) (ops []record.Op) {
-	if f.outcome.Fate != order.Saved || p.form == movedItem || f.reordered {
-		return nil
-	}
-	first += bit(f.request.Ops[first].Kind == record.Guard)
-	at, members := p.taken(f.outcome.Results[first:end])
-	for _, m := range members {
-		t, key := p.query.Type, bytes.Clone(p.keys[at])
-		ops = append(ops, record.OpenOp(t, key, 1), onRow(fillOp([]byte(m.Name), m.RowValue(t)), t, key))
-	}
-	return ops
-}
-
-func (s *Server) putBack(ops []record.Op) {
-	for some := range record.InRequests(ops) {
-		s.adopt(some, s.cfg.Log.With("keys", []string{excerpt(ops[0].Key)}))
-	}
-}
-
-// abandonPop is for a connection that ends before its pop is answered.
-func (c *conn) abandonPop() {
-	s, b := c.server, c.blockedPop
-	c.leaveLine(false, false)
-	at := slices.IndexFunc(c.queue, func(k call) bool { return k.inLine && k.flight != nil && k.flight.started })
-	if at < 0 {
-		return
-	}
-	k, giveUpAt := c.queue[at], c.now+s.backstop
-	go func() {
-		for !k.flight.landed.Load() && s.backend.Now() < giveUpAt {
-			time.Sleep(lagRetry)
-		}
-		if k.flight.landed.Load() {
-			s.putBack(b.putBackOps(k.flight, k.first, k.end))
-		}
-	}()
+// tellLeft takes a client out of the host's lines.
+func (s *Server) tellLeft(b *blockedPop, done func(order.Outcome)) {
+	q, w := b.query, b.waiter
+	q.Keys, q.Limit, w.Leaves = [][]byte{[]byte(b.popper.keys[0].key)}, 0, true
+	op := record.Op{Kind: record.Select, Key: q.Keys[0], Value: w.Append(q.Append(nil)), Cond: record.Derived}
+	s.backend.Write(&order.Request{Ops: []record.Op{op}, Deadline: s.backend.Now() + s.hold, Done: done})
 }

@@ -82,7 +82,7 @@ func (c *conn) replyOrBlock(k *call) bool {
 		return false
 	}
 	if k.inLine {
-		c.leaveLine(k.cmd == waitingCommand && c.now >= c.blockedPop.until, c.attempt.served)
+		c.leaveLine(k)
 	}
 	return true
 }

@@ -80,15 +80,18 @@ func (r *run) giveEqual(x *Index) {
 // A Waiter is a client whose pop blocks. It follows the query of each try, so that the host can serve such clients in turn.
 type Waiter struct {
 	ID    uint64        // of its connection
-	Call  uint64        // counts that connection's pops. With 0, it only leaves the line
+	Call  uint64        // counts that connection's pops
 	Since int64         // its place in the line, where the lower comes first. It is 0 until a host has given it one
 	For   time.Duration // it gives up after this, or never for 0
 	Again bool          // it has had to wait. So a key of another type counts as empty
+	// Leaves says that this is no try. Its answer has any members that the call was given, and their key in Next.
+	Leaves bool
 }
 
 // Append appends the encoding of w.
 func (w Waiter) Append(b []byte) []byte {
-	return wire.AppendBool(wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendFixed(b, w.ID), w.Call), w.Since), w.For.Milliseconds()), w.Again)
+	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendFixed(b, w.ID), w.Call), w.Since), w.For.Milliseconds())
+	return wire.AppendBool(wire.AppendBool(b, w.Again), w.Leaves)
 }
 
 // ReadWaiter gives nil at the end of r.
@@ -96,5 +99,5 @@ func ReadWaiter(r *wire.Reader) *Waiter {
 	if r.Len() == 0 {
 		return nil
 	}
-	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool()}
+	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool()}
 }

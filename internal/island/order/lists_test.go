@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -269,7 +270,7 @@ func TestBlockedClientsAreServedInTurn(t *testing.T) {
 	expect(3, 1, "[a]")
 
 	begin(2, "a") // one that has left or timed out costs none
-	clients[0].Call = 0
+	clients[0].Leaves = true
 	expect(0, 0, "[]")
 	s.now += time.Minute
 	expect(2, 1, "[a]")
@@ -287,6 +288,36 @@ func TestBlockedClientsAreServedInTurn(t *testing.T) {
 	s.do(pushOf(collection.Right, "b"))
 	expect(1, 1, "[]")
 	expect(0, 1, "[b]")
+}
+
+func TestAHostRemembersWhatAConnectionsLastPopWasGiven(t *testing.T) {
+	s := newSite(1, new(int64(1e12)))
+	s.Served = new(Served)
+	s.do(pushOf(collection.Right, "a", "b", "c", "d"))
+	other := newSite(2, s.stamp)
+	other.merge(s)
+	other.do(popOf(false, 2))
+	s.try(&collection.Waiter{ID: 1, Call: 1}, 1)
+	s.try(&collection.Waiter{ID: 1, Call: 2}, 2)
+	refused := popOf(false, 1)
+	refused.Value = collection.Waiter{ID: 2, Call: 1}.Append(refused.Value)
+	s.do(refused, pushOf(collection.Right, slices.Repeat([]string{strings.Repeat("x", 60000)}, 100)...))
+	old := s
+	s = newSite(3, s.stamp) // the next epoch, after a merge
+	s.store, s.held, s.Served, s.Held = old.store, old.held, old.Served, func() frontier.Frontier { return s.held }
+	s.merge(other)
+	s.inherited = s.held
+	for w, want := range map[collection.Waiter]string{{ID: 1, Call: 2}: "[c]", {ID: 1, Call: 3}: "[]", {ID: 2, Call: 1}: "[]"} {
+		q := collection.All(record.TypeList, mergedKey)
+		w.Leaves, q.Limit = true, 0
+		s.do(record.Op{Kind: record.Select, Key: mergedKey, Value: w.Append(q.Append(nil))})
+		if got := fmt.Sprint(valuesOf(collection.ReadFound(wire.NewReader(s.results[0].Old)))); got != want {
+			t.Errorf("%+v was given %s, want %s", w, got, want)
+		}
+	}
+	if got := fmt.Sprint(s.items()); got != "[d]" {
+		t.Errorf("the list has %.40s", got)
+	}
 }
 
 // BenchmarkQueue times a host's whole work on a push and a pop, each in a batch of its own.

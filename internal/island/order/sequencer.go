@@ -85,6 +85,8 @@ type sequencer struct {
 	Stocks *stock.Host
 	// Scripts must be set before a request with one.
 	Scripts Scripts
+	// Served, which may be nil, outlasts the epoch. It needs Held.
+	Served *Served
 	// Owing says that the host lacks records which its writes should build on, so that it can only run those that carry all they need.
 	Owing bool
 	// NoRoom is why the store may not grow, or "".
@@ -187,7 +189,9 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 		return false
 	case end == ran:
 		s.endWants(steps)
-		s.showing.noteShown()
+		if s.showing.noteShown(); s.lines.latest != nil {
+			s.keepServed()
+		}
 		if s.turns.ran(); !name.None() && !s.onlyMetStocks(steps) {
 			s.book.add(name)
 		}

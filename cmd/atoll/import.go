@@ -33,8 +33,36 @@ func openInput(cmd *cobra.Command, path string) (in io.ReadCloser, size int64, e
 	return file, -1, nil
 }
 
+// checkFile reads all of a file into a spool.
+func checkFile(cmd *cobra.Command, path string, check func(io.Reader) (*bulk.Spool, error)) (*bulk.Spool, error) {
+	in, size, err := openInput(cmd, path)
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	bar := console.NewBar(cmd.ErrOrStderr(), "Checking", size, true)
+	spool, err := check(io.TeeReader(in, bar))
+	if bar.Close(); err != nil {
+		return nil, fmt.Errorf("wrote nothing from %s: %w", path, err)
+	}
+	return spool, nil
+}
+
+// readRedis is checkFile for a running server.
+func readRedis(cmd *cobra.Command, address, prefix string) (*bulk.Spool, error) {
+	for _, name := range []string{"format", "key-column", "value-column", "encoding", "trim"} {
+		if cmd.Flags().Changed(name) {
+			return nil, fmt.Errorf("--%s is for a file, not for a server", name)
+		}
+	}
+	bar := console.NewBar(cmd.ErrOrStderr(), "Reading", -1, false)
+	defer bar.Close()
+	return bulk.SpoolRedis(cmd.Context(), address, bulk.RedisOptions{Prefix: prefix, Password: os.Getenv("REDISCLI_AUTH"), Progress: bar.Add,
+		Note: func(text string) { console.Note(cmd.ErrOrStderr(), text) }})
+}
+
 // loadCommand makes a command that checks all of a file, and then writes its keys.
-func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in io.Reader, path string) (*bulk.Spool, error)) {
+func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, read func(source string) (*bulk.Spool, error)) {
 	// Finds a file's faults with no mesh; that gain was not measured. Off, since nothing is then written. Give it to try a
 	// file beforehand. No journal entry covers it.
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the file, and write nothing; needs no node")
@@ -81,6 +109,9 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 		if done.Expired > 0 {
 			kept += fmt.Sprintf(" Left out %s that had expired.", console.Count(done.Expired, "key"))
 		}
+		if spool.Skipped() > 0 {
+			kept += fmt.Sprintf(" Skipped %s, named above.", console.Count(spool.Skipped(), "key"))
+		}
 		if done.Unsure > 0 {
 			kept += fmt.Sprintf(" Up to %d of those may be this run's own: a fault took the answer to an earlier attempt.", done.Unsure)
 		}
@@ -97,19 +128,13 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 	write := cmd.RunE
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		in, size, err := openInput(cmd, args[0])
-		if err != nil {
+		var err error
+		if spool, err = read(args[0]); err != nil {
 			return err
-		}
-		defer in.Close()
-		bar := console.NewBar(cmd.ErrOrStderr(), "Checking", size, true)
-		spool, err = check(io.TeeReader(in, bar), args[0])
-		if bar.Close(); err != nil {
-			return fmt.Errorf("wrote nothing from %s: %w", args[0], err)
 		}
 		defer spool.Close()
 		if *dryRun {
-			return printLine(cmd, "The file is good: %s. Nothing was written.", describeCounts(spool.Counts))
+			return printLine(cmd, "The %s is good: %s. Nothing was written.", spool.Source(), describeCounts(spool.Counts))
 		}
 		return write(cmd, args)
 	}
@@ -151,20 +176,26 @@ are added to each key's history. - is standard input.`,
 	// See journal/decisions/users.md.
 	cmd.Flags().Bool("users", false, "also give the backup's users their passwords and rights back")
 	prefix := cmd.Flags().String("prefix", "", "restore only the keys that start with this `text`")
-	loadCommand(cmd, existing, func(in io.Reader, _ string) (*bulk.Spool, error) { return bulk.SpoolBackup(in, *prefix) })
+	loadCommand(cmd, existing, func(path string) (*bulk.Spool, error) {
+		return checkFile(cmd, path, func(in io.Reader) (*bulk.Spool, error) { return bulk.SpoolBackup(in, *prefix) })
+	})
 	return cmd
 }
 
 func newImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "import FILE",
-		Short: "Save the keys and values of a CSV or JSON Lines file",
+		Use:   "import FILE|redis://HOST:PORT",
+		Short: "Save the keys and values of a CSV or JSON Lines file, or of a running Redis",
 		Long: `Checks every row of a file, and then saves them. A bad row is named, and nothing
 is written. - is standard input.
 
 A CSV file needs a header with the columns "key" and "value", and may be as a
-spreadsheet saved it. JSON Lines has {"key": …, "value": …} on each line.`,
-		Example: "  atoll import stock.jsonl\n  atoll import wards.csv --key-column Ward --value-column Beds --add-prefix beds:",
+spreadsheet saved it. JSON Lines has {"key": …, "value": …} on each line.
+
+redis://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE] copies the keys of a running Redis
+or Valkey with their deadlines, and names those that it skips. rediss:// uses TLS.
+The password may be in REDISCLI_AUTH instead.`,
+		Example: "  atoll import stock.jsonl\n  atoll import wards.csv --key-column Ward --value-column Beds --add-prefix beds:\n  atoll import redis://192.0.2.9:6379",
 	}
 	var opts sheet.Options
 	flags := cmd.Flags()
@@ -185,12 +216,17 @@ spreadsheet saved it. JSON Lines has {"key": …, "value": …} on each line.`,
 		}
 		return bulk.Discard
 	}
-	loadCommand(cmd, existing, func(in io.Reader, path string) (_ *bulk.Spool, err error) {
-		opts.Note = func(text string) { console.Note(cmd.ErrOrStderr(), text) }
-		if opts.Format, err = sheet.FormatOf(*format, path); err != nil {
-			return nil, err
+	loadCommand(cmd, existing, func(source string) (*bulk.Spool, error) {
+		if bulk.IsRedisURL(source) {
+			return readRedis(cmd, source, *prefix)
 		}
-		return bulk.SpoolSheet(in, opts, *prefix)
+		opts.Note = func(text string) { console.Note(cmd.ErrOrStderr(), text) }
+		return checkFile(cmd, source, func(in io.Reader) (_ *bulk.Spool, err error) {
+			if opts.Format, err = sheet.FormatOf(*format, source); err != nil {
+				return nil, err
+			}
+			return bulk.SpoolSheet(in, opts, *prefix)
+		})
 	})
 	return cmd
 }

@@ -63,6 +63,11 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 			return total, err
 		}
 	}
+	if s.redis != nil && opts.Existing != Keep {
+		if err = s.clearCollections(ctx, c); err != nil {
+			return total, err
+		}
+	}
 	shortened := new(shortening)
 	if s.timed && s.collected && opts.Existing == Archive {
 		if shortened, err = s.shortening(now); err != nil {
@@ -120,6 +125,9 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 	}
 	if err == nil { // or else any of them may be unfinished
 		total.Keys, total.Kept = total.Keys+int64(len(changed)), total.Kept+int64(len(met)-len(changed))
+	}
+	if err == nil && s.redis != nil {
+		err = s.redis.copyStreams(ctx, c, opts, &total)
 	}
 	return total, err
 }

@@ -31,6 +31,7 @@ type Spool struct {
 	graphs    graphs
 	destroyed destroyed
 	file      *os.File
+	redis     *redisSource // nil for a file
 }
 
 // scratchFile has no name, so it goes with the process.

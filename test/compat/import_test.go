@@ -1,0 +1,67 @@
+package compat
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"atoll/test/drill/meshtest"
+)
+
+var entryIDs = regexp.MustCompile(`\$\d+\r\n(\d+)-\d+\r\n`)
+
+func TestAnImportCopiesAValkey(t *testing.T) {
+	m, err := meshtest.Calm()
+	must(t, err)
+	binary, err := meshtest.Binary()
+	must(t, err)
+	source, p := startValkey(t), meshtest.Prefix(t)
+	both := pair{dial(t, m.Addr(meshtest.Cache), 2), dial(t, source, 2)}
+	fill := sentences(`SET ~s text PX 500000; SET ~empty ""; HSET ~h a 1 b ""; HSET ~aging a 1; HEXPIRE ~aging 5000 FIELDS 1 a; SADD ~e a b; ZADD ~z -inf a 0.1 b 1e300 c; RPUSH ~q b a b "";
+		EXPIRE ~q 100000; XADD ~x 5-1 f 1; XADD ~x 5-2 f 2; XADD ~x 9-1 f 3; XADD ~x 10-0 f 4; EXPIRE ~x 100000; XGROUP CREATE ~x busy 0; XREADGROUP GROUP busy c COUNT 3 STREAMS ~x >;
+		XACK ~x busy 5-1; XGROUP CREATE ~x idle 9-1; XADD ~drained MAXLEN 0 * f v; SET ~\x00 v`, p)
+	for i := range 1200 {
+		fill = append(fill, words(fmt.Sprintf("RPUSH ~long %d", i), p), words(fmt.Sprintf("XADD ~log %d-* n %d", 1+i/7, i), p), words(fmt.Sprintf("SET ~%d \xff", i), p))
+	}
+	large := strings.Repeat("x", 64<<10)
+	both.valkey.pipeline(append(fill, []string{"SET", p + "largest", large}, []string{"SET", p + "large value", large + "x"}, []string{"SADD", p + "large member", "a", large},
+		[]string{"XADD", p + "large entry", "*", "f", large}, []string{"SET", p + "large key" + large, "v"}, words("ACL SETUSER mover on >s@cret ~* +@read +info", "~"))...)
+
+	run := func(address string, flags ...string) (string, error) {
+		out, err := command(t, binary, append([]string{"import", address, "--resp", m.Addr(meshtest.Keeper)}, flags...)...).CombinedOutput()
+		return string(out), err
+	}
+	compare := func(wrote string) {
+		out, err := run("redis://mover:s%40cret@" + source)
+		for _, want := range []string{wrote, "Skipped 4 keys", `large value"`, `large member"`, `large entry"`, `large key`, "in 1 of the hashes"} {
+			if err != nil || !strings.Contains(out, want) {
+				t.Fatalf("the import ended with %v, and lacks %q: %s", err, want, out)
+			}
+		}
+		both.atoll.pipeline(words("SET ~fence 1", p)) // the import is owed to later reads of this session
+		both.agree(sentences(`MGET ~s ~empty ~0 ~1199 ~largest; HGETALL ~h; HGETALL ~aging; SMEMBERS ~e; ZRANGE ~z 0 -1 WITHSCORES; LRANGE ~q 0 -1; LRANGE ~long 0 -1; TTL ~h; XLEN ~drained; TYPE ~drained`, p)...)
+		for _, read := range sentences("XRANGE ~x - +; XRANGE ~log - +", p) {
+			expect(t, read[1], entryIDs.ReplaceAllString(both.atoll.pipeline(read)[0], "$1 "), entryIDs.ReplaceAllString(both.valkey.pipeline(read)[0], "$1 "))
+		}
+		for _, key := range []string{"s", "q", "x"} {
+			var ttl [2]int
+			for i, w := range []*wire{both.atoll, both.valkey} {
+				_, _ = fmt.Sscanf(w.pipeline(words("TTL ~"+key, p))[0], ":%d", &ttl[i]) // it stays 0
+			}
+			expect(t, fmt.Sprint("the times to live ", ttl), ttl[0] > 0 && max(ttl[0]-ttl[1], ttl[1]-ttl[0]) < 30, true)
+		}
+	}
+	compare("Wrote 1213 keys")
+	for group, want := range map[string]int{"busy": 3, "idle": 1} {
+		expect(t, "the entries of "+group, len(entryIDs.FindAllString(both.atoll.pipeline(words("XREADGROUP GROUP "+group+" c STREAMS ~x >", p))[0], -1)), want)
+	}
+	both.valkey.pipeline(sentences("LPOP ~q 3; HDEL ~h a; XDEL ~x 5-1", p)...)
+	compare("Wrote 1213 keys")
+
+	for address, want := range map[string]string{"redis://mover:wrong@" + source: "WRONGPASS", "redis://" + source + "/7": "DB index", "redis://a:b c@[": "give the server as"} {
+		if out, err := run(address); err == nil || !strings.Contains(out, want) || strings.Contains(out, "wrong@") {
+			t.Errorf("%s gave %v: %s", address, err, out)
+		}
+	}
+}

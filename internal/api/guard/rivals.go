@@ -15,9 +15,30 @@ const RivalKeys = 1 << 14
 // it, sends its next on another connection, and that can get ahead. Its owner must not use it from two goroutines at once.
 type Rivals struct {
 	recounts
-	young, old map[uint64]lastWrites
-	forgotten  *forgotten
-	latest     time.Duration // of all those writes
+	young, old  generation
+	forgotten   *forgotten
+	forgottenBy time.Duration // no time in that is later
+	latest      time.Duration // of all those writes
+}
+
+// A generation keeps its large values apart from its map, so that the map stays in the processor's cache.
+type generation struct {
+	places map[uint64]uint16
+	keys   []keyWrites
+}
+
+type keyWrites struct {
+	key     uint64
+	latest  time.Duration
+	renewed bool // the younger generation has the key too
+	lastWrites
+}
+
+func (g *generation) find(key uint64) *keyWrites {
+	if place, ok := g.places[key]; ok {
+		return &g.keys[place]
+	}
+	return nil
 }
 
 // A Writer is a connection, and the machine that it comes from.
@@ -93,68 +114,93 @@ func (r *Rivals) Note(w Writer, ops []record.Op, sentBy time.Duration) (number u
 		if onlyLooks(&ops[i]) {
 			continue
 		}
-		if r.young == nil || len(r.young) >= RivalKeys {
-			r.age()
-		}
-		key := w.keyOf(&ops[i])
-		writes, _ := r.find(key)
-		kind := kindOf(&ops[i])
+		key, kind := w.keyOf(&ops[i]), kindOf(&ops[i])
 		if w.Left { // only what an app may have been told of needs a trace
 			kind = min(kind, tried)
 		}
-		if last := &writes[kind]; sentBy >= last.at {
-			last.conn, last.at = w.Conn, sentBy
+		writes := r.renew(key)
+		if last := &writes.lastWrites[kind]; sentBy >= last.at {
+			last.conn, last.at, writes.latest = w.Conn, sentBy, max(writes.latest, sentBy)
 		}
-		if r.young[key] = writes; followed(&ops[i]) {
+		if followed(&ops[i]) {
 			r.add(key, w.Conn, sentBy, &ops[i])
 		}
 	}
 	return number
 }
 
-func (r *Rivals) find(key uint64) (writes lastWrites, ok bool) {
-	if writes, ok = r.young[key]; !ok {
-		writes, ok = r.old[key]
+// renew gives a key's writes in the younger generation.
+func (r *Rivals) renew(key uint64) *keyWrites {
+	if r.young.places == nil || len(r.young.keys) >= RivalKeys {
+		r.age()
 	}
-	return writes, ok
+	young := &r.young
+	if writes := young.find(key); writes != nil {
+		return writes
+	}
+	young.places[key], young.keys = uint16(len(young.keys)), append(young.keys, keyWrites{key: key})
+	writes := &young.keys[len(young.keys)-1]
+	if old := r.old.find(key); old != nil {
+		*writes = *old
+		old.renewed = true
+	}
+	return writes
+}
+
+var noWrites lastWrites
+
+// find gives writes that must not be changed.
+func (r *Rivals) find(key uint64) (_ *lastWrites, ok bool) {
+	writes := r.young.find(key)
+	if writes == nil {
+		writes = r.old.find(key)
+	}
+	if writes == nil {
+		return &noWrites, false
+	}
+	return &writes.lastWrites, true
 }
 
 func (r *Rivals) age() {
-	if r.old != nil && r.forgotten == nil {
+	if r.old.places != nil && r.forgotten == nil {
 		r.forgotten = new(forgotten)
 	}
-	for key, writes := range r.old {
-		if _, renewed := r.young[key]; !renewed {
-			var at time.Duration
-			for _, last := range writes {
-				at = max(at, last.at)
-			}
-			r.forgotten.add(key, at)
+	for i := range r.old.keys {
+		if writes := &r.old.keys[i]; !writes.renewed {
+			r.forgotten.add(writes.key, writes.latest)
+			r.forgottenBy = max(r.forgottenBy, writes.latest+time.Millisecond)
 		}
 	}
-	clear(r.old)
-	if r.young, r.old = r.old, r.young; r.young == nil {
-		r.young = map[uint64]lastWrites{}
+	clear(r.old.places)
+	if r.young, r.old = (generation{r.old.places, r.old.keys[:0]}), r.young; r.young.places == nil {
+		r.young.places = map[uint64]uint16{}
 	}
 }
 
-// Latest is the time of the last write, by another connection of the machine, that op could undo. It is 0 if there is none.
-// If the key has been forgotten, any write counts, and the time is a bound.
-func (r *Rivals) Latest(w Writer, op *record.Op) time.Duration {
-	_, at := r.Last(w, op)
-	return at
+// Since reports whether the time that Last gives is after another.
+func (r *Rivals) Since(w Writer, op *record.Op, since time.Duration) bool {
+	_, at := r.lastAfter(w, op, since)
+	return at > since
 }
 
-// Last is Latest, with that connection if it is known.
+// Last is the last write, by another connection of the machine, that op could undo. Its time is 0 if there is none.
+// If the key has been forgotten, any write counts, the time is a bound, and the connection is 0.
 func (r *Rivals) Last(w Writer, op *record.Op) (conn int64, at time.Duration) {
+	return r.lastAfter(w, op, 0)
+}
+
+// lastAfter may give 0 in the place of a time up to since.
+func (r *Rivals) lastAfter(w Writer, op *record.Op, since time.Duration) (conn int64, at time.Duration) {
 	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask || op.Kind == record.Read || op.Kind == record.Select ||
 		op.Kind.MovesStock() || op.Kind == record.ListShares || op.Kind == record.Script {
 		return 0, 0
 	}
 	key := w.keyOf(op)
 	writes, known := r.find(key)
-	if !known && r.forgotten != nil {
+	if !known && r.forgottenBy > since {
 		return 0, r.forgotten.latest(key)
+	} else if !known {
+		return 0, 0
 	}
 	for kind, last := range writes {
 		harmless := (kind == counted || kind == timed) && op.Kind == record.Incr ||

@@ -120,7 +120,7 @@ func TestAnIncrementAndADeadlineAreNoRivals(t *testing.T) {
 	for _, pair := range [][2]record.Op{{count, expire}, {expire, count}} {
 		var rivals guard.Rivals
 		rivals.Note(guard.Writer{Conn: 1}, pair[:1], time.Hour)
-		if at := rivals.Latest(guard.Writer{Conn: 2}, &pair[1]); at != 0 {
+		if _, at := rivals.Last(guard.Writer{Conn: 2}, &pair[1]); at != 0 {
 			t.Errorf("%v is a rival of %v", pair[0].Kind, pair[1].Kind)
 		}
 	}

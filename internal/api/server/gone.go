@@ -163,7 +163,7 @@ func (c *conn) handOver(f *flight) bool {
 // overtaken reports whether another connection of the app's machine may have written op's key since op was sent.
 // After a silence that is likely, if the client has hung up: the network may have held both the write and the close.
 func (c *conn) overtaken(f *flight, op *record.Op) (may, likely bool) {
-	may = c.server.rivals.Latest(f.sent.Writer, op) > max(0, f.sent.quietSince)
+	may = c.server.rivals.Since(f.sent.Writer, op, max(0, f.sent.quietSince))
 	return may || c.server.rivals.Undoes(f.sent.Writer, op, f.sent.by), may && f.sent.silence() >= guard.LeastResend
 }
 

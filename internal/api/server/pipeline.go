@@ -77,6 +77,7 @@ type call struct {
 	unworded   bool // refuse has put off its answer
 	inLine     bool // it is the connection's blockedPop
 	builds     bool // it counts in builders
+	prefetched bool // see prefetchWrites
 	late       bool // its weight is in lateBytes
 }
 

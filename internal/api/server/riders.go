@@ -86,7 +86,7 @@ func (c *conn) fitsAnAnswer(tx *transaction) (fits, large bool) {
 }
 
 // builds reports whether op can give a collection far more than its own bytes.
-func builds(op record.Op) bool {
+func builds(op *record.Op) bool {
 	return op.Kind == record.Copy || op.Kind == record.Gather || op.Kind == record.Script
 }
 

@@ -61,6 +61,21 @@ func (c *conn) keysHold(ops []record.Op) (old int, alone bool) {
 	return old, alone
 }
 
+// prefetchWrites lets the waits for the memory of k's key and of the next writes' keys overlap. Most commands name theirs first.
+func (c *conn) prefetchWrites(k *call) {
+	own := c.server.backend.Store()
+	if k.prefetched || own == nil || len(c.queue)-c.passed < 2 {
+		return
+	}
+	keys := make([][]byte, 0, 32)
+	for i := c.passed; i < len(c.queue) && i-c.passed < cap(keys); i++ {
+		if next := &c.queue[i]; next.is(write) && len(next.args) > 1 {
+			keys, next.prefetched = append(keys, next.args[1]), true
+		}
+	}
+	own.PrefetchReads(keys)
+}
+
 func (c *conn) sizeOf(own *store.Store, key []byte) int {
 	if c.unanswered == nil {
 		return own.Size(key)

@@ -90,7 +90,8 @@ func (c *conn) readsKeyOf(ops []record.Op) bool {
 // board puts k's ops in the request being filled, or in a new one.
 func (c *conn) board(k *call, ops []record.Op) {
 	size := 0
-	for _, op := range ops {
+	for i := range ops {
+		op := &ops[i]
 		if !k.builds && builds(op) {
 			k.builds, c.builders = true, c.builders+1
 		}
@@ -102,6 +103,7 @@ func (c *conn) board(k *call, ops []record.Op) {
 		}
 	}
 	deadline := k.arrived + c.server.hold
+	c.prefetchWrites(k)
 	old, alone := c.keysHold(ops)
 	next := &c.queue[c.passed] // k, or the write that it rides ahead of
 	if f := c.filling; f != nil && (alone || f.round != next.round || f.request.Deadline != deadline ||

@@ -17,6 +17,9 @@ const (
 	sweepPeriod  = 2 * time.Second
 	// restPeriod without a collection means that a burst is over, and its buffers have expired.
 	restPeriod = 12 * time.Second
+	// Collections that follow each other within hastyPeriod double the headroom, up to mostHeadroom or a 64th of the memory.
+	hastyPeriod  = 100 * time.Millisecond
+	mostHeadroom = 48 << 20
 )
 
 // heapUse is the heap as of the last collection, apart from idle.
@@ -28,6 +31,24 @@ type heapUse struct {
 }
 
 var leanHeap atomic.Bool
+
+// A haste follows how often a node collects. With the usual headroom, one that takes 200,000 writes a second would spend a fifth of its time on that.
+type haste struct {
+	collectedAt    time.Duration
+	headroom, most uint64
+}
+
+// after takes the end of a collection, and the headroom that the node needs anyway.
+func (h haste) after(now time.Duration, usual uint64) haste {
+	switch period := now - h.collectedAt; {
+	case period < hastyPeriod:
+		h.headroom = min(2*max(h.headroom, usual), h.most)
+	case period > 4*hastyPeriod:
+		h.headroom = h.headroom * uint64(4*hastyPeriod/time.Millisecond) / uint64(period/time.Millisecond)
+	}
+	h.collectedAt = now
+	return h
+}
 
 func readHeapUse() heapUse {
 	samples := []metrics.Sample{
@@ -48,8 +69,8 @@ func (h heapUse) headroom() uint64 {
 	return max(least, h.live/25, h.scanned)
 }
 
-// percent is headroom as GOGC, which counts a smaller heap as 4 MiB.
-func (h heapUse) percent() int { return int((100*h.headroom()-1)/max(h.live, 4<<20) + 1) }
+// percent is a headroom as GOGC, which counts a smaller heap as 4 MiB.
+func (h heapUse) percent(headroom uint64) int { return int((100*headroom-1)/max(h.live, 4<<20) + 1) }
 
 // tuneCollector sets GOGC anew after each collection, unless the user has set it.
 var tuneCollector = sync.OnceFunc(func() {
@@ -57,17 +78,20 @@ var tuneCollector = sync.OnceFunc(func() {
 	// against 238,000 (journal/decisions/peers.md). Unset, since tuning kept a busy keeper at 292 to 309 MiB, against 355 to 382
 	// with GOGC 25 and ballast (journal/decisions/node-loop.md). Set it only if a profile shows the collector to be the limit.
 	if os.Getenv("GOGC") == "" {
-		retune(0)
+		usable, _ := usableMemory(machineMemory())
+		retune(0, haste{most: min(mostHeadroom, uint64(usable)/64)})
 	}
 })
 
-func retune(percent int) {
+func retune(percent int, pace haste) {
+	use := readHeapUse()
+	pace = pace.after(bootTime(), use.headroom())
 	// Setting it stops the world, so small changes are let go.
-	if want := readHeapUse().percent(); 4*want < 3*percent || 4*want > 5*percent {
+	if want := use.percent(max(use.headroom(), pace.headroom)); 4*want < 3*percent || 4*want > 5*percent {
 		percent = want
 		debug.SetGCPercent(percent)
 	}
-	runtime.AddCleanup(new(*int), retune, percent)
+	runtime.AddCleanup(new(*int), func(percent int) { retune(percent, pace) }, percent)
 }
 
 // A sweeper gives memory back to the system after a merge or a burst, or once the node has

@@ -32,8 +32,23 @@ func TestHeadroomFitsTheHeap(t *testing.T) {
 	for heap, want := range map[heapUse]int{
 		{}: 200, {live: 8 * mib, lean: true}: 38, {live: 16 * mib}: 50, {live: 250 * mib}: 4, {live: 300 * mib, scanned: 60 * mib}: 20,
 	} {
-		if got := heap.percent(); got != want {
+		if got := heap.percent(heap.headroom()); got != want {
 			t.Errorf("%+v: GOGC %d, want %d", heap, got, want)
+		}
+	}
+}
+
+func TestHeadroomGrowsOnlyWhileCollectionsComeInHaste(t *testing.T) {
+	const mib = 1 << 20
+	pace, now := haste{most: 48 * mib}, time.Hour
+	for _, step := range []struct {
+		period time.Duration
+		mib    uint64
+	}{{time.Second, 0}, {200 * time.Millisecond, 0}, {30 * time.Millisecond, 16}, {60 * time.Millisecond, 32}, {90 * time.Millisecond, 48},
+		{300 * time.Millisecond, 48}, {800 * time.Millisecond, 24}, {restPeriod, 0}} {
+		now += step.period
+		if pace = pace.after(now, 8*mib); pace.headroom/mib != step.mib {
+			t.Fatalf("%d MiB after %+v", pace.headroom/mib, step)
 		}
 	}
 }

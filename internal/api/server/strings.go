@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
 )
 
 var stringCommands = []*command{
@@ -122,10 +123,19 @@ func setRangeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	}
 }
 
+// peekAt lends reply the value of a command's key, which may be large, or answers that the key is a collection.
+func (c *conn) peekAt(args [][]byte, reply func(value []byte)) {
+	c.source.GetInfos(args[1:2], func(info store.Info) {
+		if info.Type == record.TypeString {
+			reply(info.Value)
+		} else {
+			c.out.Error(errOtherType)
+		}
+	})
+}
+
 func (c *conn) strlen(args [][]byte) {
-	if value, _, isString := c.lookupKey(args[1]); isString {
-		c.out.Int(int64(len(value)))
-	}
+	c.peekAt(args, func(value []byte) { c.out.Int(int64(len(value))) })
 }
 
 func (c *conn) getRange(args [][]byte) {
@@ -135,10 +145,10 @@ func (c *conn) getRange(args [][]byte) {
 		c.out.Error(errNotInteger)
 		return
 	}
-	value, _, isString := c.lookupKey(args[1])
-	if !isString {
-		return
-	}
+	c.peekAt(args, func(value []byte) { c.answerRange(value, first, last) })
+}
+
+func (c *conn) answerRange(value []byte, first, last int64) {
 	length := int64(len(value))
 	index := func(i int64) int64 {
 		if i < 0 {

@@ -18,6 +18,7 @@ import (
 type Index struct {
 	byName  btree.Map[string, float64]
 	byScore *btree.BTreeG[scored] // nil unless it is a sorted set's, or has a stream's entries
+	owned   *btree.Set[string]    // a stream's deliveries, by stream.OwnedKey; nil until it has had one
 	lives   *lives                // nil until Follow adds a member
 	bytes   int64
 }
@@ -40,7 +41,7 @@ func (x *Index) Len() int { return x.byName.Len() }
 // Bytes is about the memory that x takes.
 func (x *Index) Bytes() int64 {
 	if x.byScore != nil {
-		return x.bytes + x.lives.bytes() + entryBytes*int64(x.Len())
+		return x.bytes + x.lives.bytes() + entryBytes*int64(x.Len()+2*x.ownedLen())
 	}
 	return x.bytes + x.lives.bytes()
 }
@@ -67,7 +68,7 @@ func (x *Index) put(t record.Type, name, value []byte) {
 	} else if score, isEntry := stream.RunOf(t, name); isEntry {
 		x.place(string(name), score)
 	} else if owner, isDelivery := stream.OwnerOf(t, name, value); isDelivery {
-		x.addUnranked(name, owner)
+		x.deliver(name, owner)
 	} else {
 		x.Add(name)
 	}
@@ -76,10 +77,45 @@ func (x *Index) put(t record.Type, name, value []byte) {
 // Add adds a member that has no score. Where a set stands for a sorted one, that counts as 1.
 func (x *Index) Add(name []byte) { x.addUnranked(name, 1) }
 
-func (x *Index) addUnranked(name []byte, number float64) {
-	if _, had := x.byName.Set(string(name), number); !had {
+func (x *Index) addUnranked(name []byte, number float64) (old float64, had bool) {
+	if old, had = x.byName.Set(string(name), number); !had {
 		x.bytes += int64(entryBytes + len(name))
 	}
+	return old, had
+}
+
+func (x *Index) deliver(name []byte, owner float64) {
+	if x.owned == nil {
+		x.owned = new(btree.Set[string])
+	}
+	if old, had := x.addUnranked(name, owner); had {
+		x.owned.Delete(stream.OwnedKey(name, old))
+	}
+	x.owned.Insert(stream.OwnedKey(name, owner))
+}
+
+// OwnedFrom yields a stream's deliveries by their consumers, from one on.
+func (x *Index) OwnedFrom(key string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if x.owned != nil {
+			x.owned.Ascend(key, yield)
+		}
+	}
+}
+
+// OwnedBefore is how many of those are less than one.
+func (x *Index) OwnedBefore(key string) int {
+	return sort.Search(x.ownedLen(), func(rank int) bool {
+		other, _ := x.owned.GetAt(rank)
+		return other >= key
+	})
+}
+
+func (x *Index) ownedLen() int {
+	if x.owned == nil {
+		return 0
+	}
+	return x.owned.Len()
 }
 
 func (x *Index) place(name string, score float64) {
@@ -103,6 +139,9 @@ func (x *Index) Remove(name []byte) {
 		if x.bytes -= int64(entryBytes + len(name)); x.byScore != nil {
 			x.byScore.Delete(scored{score, string(name)})
 		}
+		if x.owned != nil {
+			x.owned.Delete(stream.OwnedKey(name, score))
+		}
 		if x.lives != nil {
 			x.lives.remove(name)
 		}
@@ -111,7 +150,7 @@ func (x *Index) Remove(name []byte) {
 
 // Take moves the names of other to x, which must have no scores. It takes time for the smaller of the two.
 func (x *Index) Take(other *Index) {
-	if other.byScore, other.lives = nil, nil; other.Len() > x.Len() {
+	if other.byScore, other.owned, other.lives = nil, nil, nil; other.Len() > x.Len() {
 		*x, *other = *other, *x
 	}
 	for name := range other.From("") {
@@ -125,6 +164,9 @@ func (x *Index) Clone() *Index {
 	clone := &Index{byName: *x.byName.Copy(), lives: x.lives.clone(), bytes: x.bytes}
 	if x.byScore != nil {
 		clone.byScore = x.byScore.Copy()
+	}
+	if x.owned != nil {
+		clone.owned = x.owned.Copy()
 	}
 	return clone
 }

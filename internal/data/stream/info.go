@@ -146,7 +146,7 @@ func (s *stream) describeConsumers(g *group) {
 	if g == nil {
 		return
 	}
-	counts, _, _ := s.countByConsumer(g)
+	counts := s.countByConsumer(g)
 	s.eachUnder(g.rows+consumerRow, func(name string) {
 		c, _ := s.consumer(g, name)
 		s.counted(mapItem, 4)

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"maps"
 	"math"
@@ -64,39 +65,57 @@ func OwnerOf(t record.Type, name, value []byte) (owner float64, isDelivery bool)
 
 func ownerHash(consumer string) float64 { return float64(xxh3.HashString(consumer) >> 12) }
 
-// passedPerWork names in an index cost as much as the state of one row.
-const passedPerWork = 8
+// OwnedKey is the name of a delivery's row, with its owner before its ID.
+func OwnedKey(name []byte, owner float64) string {
+	idAt := max(len(name)-nameBytes, 0)
+	return ownedPrefix(string(name[:idAt]), owner) + string(name[idAt:])
+}
 
-// ownedBy is the deliveries of one consumer. It passes those of others without reading them.
-func (s *stream) ownedBy(consumer string, g *group, from, to ID) iter.Seq[delivery] {
+func ownedPrefix(rows string, owner float64) string {
+	return rows + string(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(owner)))
+}
+
+// ownedFrom is the deliveries whose keys have a prefix, from an ID on.
+func (s *stream) ownedFrom(prefix string, g *group, from ID) iter.Seq[delivery] {
 	return func(yield func(delivery) bool) {
-		prefix, own, passed := g.rows+pendingRow, ownerHash(consumer), 0
-		for name, owner := range s.From(prefix + from.name()) {
-			id, ok := strings.CutPrefix(name, prefix)
+		for key := range s.OwnedFrom(prefix + from.name()) {
+			id, ok := strings.CutPrefix(key, prefix)
 			if !ok || s.overspent() {
 				return
-			} else if passed++; passed%passedPerWork == 0 && owner != own {
-				if s.Work--; named(id).after(to) {
-					return
-				}
 			}
-			if owner == own {
-				if d, ok := s.delivery(g, named(id)); d.id.after(to) || ok && d.consumer == consumer && !yield(d) {
-					return
-				}
+			if d, ok := s.delivery(g, named(id)); ok && !yield(d) {
+				return
 			}
 		}
 	}
 }
 
-// countByConsumer looks at every delivery of a group.
-func (s *stream) countByConsumer(g *group) (counts map[string]int, least, greatest ID) {
-	counts, least = map[string]int{}, lastID
-	for d := range s.deliveries(g, ID{}, lastID) {
-		counts[d.consumer]++
-		least, greatest = earlier(least, d.id), d.id
+// ownedBy is the deliveries of one consumer.
+func (s *stream) ownedBy(consumer string, g *group, from, to ID) iter.Seq[delivery] {
+	return func(yield func(delivery) bool) {
+		for d := range s.ownedFrom(ownedPrefix(g.rows+pendingRow, ownerHash(consumer)), g, from) {
+			if d.id.after(to) || d.consumer == consumer && !yield(d) {
+				return
+			}
+		}
 	}
-	return counts, least, greatest
+}
+
+// countByConsumer reads one delivery of each, for its name. Two would have to share 52 bits of hash to be counted as one.
+func (s *stream) countByConsumer(g *group) map[string]int {
+	counts, rows := map[string]int{}, g.rows+pendingRow
+	for from := rows; !s.overspent(); {
+		next, _ := first(s.OwnedFrom(from))
+		if !strings.HasPrefix(next, rows) {
+			break
+		}
+		prefix := next[:len(next)-nameBytes]
+		from = prefix + "\xff"
+		if d, ok := first(s.ownedFrom(prefix, g, ID{})); ok {
+			counts[d.consumer] = s.OwnedBefore(from) - s.OwnedBefore(prefix)
+		}
+	}
+	return counts
 }
 
 // deliverAgain gives a consumer its own pending entries after an ID.
@@ -190,14 +209,19 @@ func (s *stream) sumUpPending(g *group) {
 	if g == nil {
 		return
 	}
-	counts, least, greatest := s.countByConsumer(g)
+	counts := s.countByConsumer(g)
 	s.list(4)
 	if s.int(s.countUnder(g.rows + pendingRow)); len(counts) == 0 {
 		s.body = append(s.body, nullItem, nullItem, noListItem)
 		return
 	}
-	s.id(least)
-	s.id(greatest)
+	rows := g.rows + pendingRow
+	least, _ := first(s.under(rows, ""))
+	s.id(named(least))
+	for greatest := range s.DownFrom(rows + lastID.name()) {
+		s.id(named(strings.TrimPrefix(greatest, rows)))
+		break
+	}
 	s.list(len(counts))
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		s.list(2)

@@ -50,6 +50,10 @@ type Index interface {
 	ScoredAt(rank int) string
 	FromScore(score float64, name string) iter.Seq2[string, float64]
 	LastWith(score float64) (name string, ok bool)
+
+	// These go by OwnedKey.
+	OwnedFrom(key string) iter.Seq[string]
+	OwnedBefore(key string) int
 }
 
 // RunOf is the score of an entry's row: its tag.

@@ -102,7 +102,7 @@ func BenchmarkCommands(b *testing.B) {
 
 // BenchmarkWrites splits a host's time for one command into ordering and applying. The keys fit the processor's cache.
 func BenchmarkWrites(b *testing.B) {
-	const keys, perBatch = 256, 128
+	const keys, perBatch = 128, 64
 	rng, value := rand.New(rand.NewPCG(1, 1)), []byte("0123456789abcdef")
 	rows := func(t record.Type, kind record.Kind, key []byte, count int) []record.Op {
 		ops := []record.Op{record.OpenOp(t, key, count)}

@@ -3,6 +3,7 @@ package order
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -195,5 +196,35 @@ func TestAGroupThatIsOftenMadeAgainKeepsFewRows(t *testing.T) {
 	}
 	if index, _, _ := s.store.Members(mergedKey); index.Len() > 7 || s.read("XPENDING k g")[0] != ":1" || s.store.HasLooseStreams() {
 		t.Errorf("%d rows are left, and %v are pending", index.Len(), s.read("XPENDING k g"))
+	}
+}
+
+func TestPendingEntriesAreCountedWithoutBeingRead(t *testing.T) {
+	s, rng := newLogSites(1)[0], rand.New(rand.NewPCG(1, 1))
+	s.do(slices.Repeat([]record.Op{streamOp("XADD k * n 1")}, 900)...)
+	s.write("XGROUP CREATE k g 0")
+	s.write("XGROUP CREATE k other 0")
+	s.write("XREADGROUP GROUP other a COUNT 5 STREAMS k >")
+	for range 30 {
+		s.write("XREADGROUP GROUP g %c COUNT 30 STREAMS k >", 'a'+rng.IntN(4))
+		all := s.write("XPENDING k g - + 1000")
+		s.write("XCLAIM k g %c 0 %s", 'a'+rng.IntN(5), all[4*rng.IntN(len(all)/4)])
+		s.write("XACK k g %s", all[4*rng.IntN(len(all)/4)])
+
+		all = s.write("XPENDING k g - + 1000")
+		want, counts := []string{fmt.Sprint(len(all) / 4), all[0], all[len(all)-4]}, map[string]int{}
+		for delivery := range slices.Chunk(all, 4) {
+			counts[delivery[1]]++
+		}
+		for _, consumer := range slices.Sorted(maps.Keys(counts)) {
+			want = append(want, consumer, fmt.Sprint(counts[consumer]))
+			if own := s.write("XPENDING k g - + 1000 %s", consumer); len(own) != 4*counts[consumer] {
+				t.Fatalf("%s has %d of its %d deliveries", consumer, len(own)/4, counts[consumer])
+			}
+		}
+		s.work.inBatch = 0
+		if got := s.write("XPENDING k g"); strings.ReplaceAll(fmt.Sprint(got), ":", "") != fmt.Sprint(want) || s.work.inBatch > 20*streamSteps {
+			t.Fatalf("got %v in %d steps, want %v", got, s.work.inBatch, want)
+		}
 	}
 }

@@ -43,7 +43,7 @@ type Query struct {
 	From    []byte            // for a sorted listing, the least key
 	At      Position          // for Changes and Sample
 	Since   frontier.Frontier // the asker knows every state within this
-	Bare    bool              // give no states
+	Bare    bool              // give no states, and in Keys perhaps no deleted keys
 }
 
 // A Page may have fewer entries than there are, or none: each takes a bounded time.
@@ -99,7 +99,7 @@ func (s *Store) listSorted(p *pager) {
 	if p.Listing == Conflicted && len(t.suspects) == 0 {
 		return
 	}
-	for row := range t.inOrder(t.between(s.sorted.runs, p.From, []byte(p.Match.Prefix())), p.Listing == Conflicted) {
+	for row := range t.inOrder(t.between(s.sorted.runs, p.From, []byte(p.Match.Prefix())), p.passesOver) {
 		if p.full() {
 			p.page.More, p.page.Next = true, t.keyAt([]byte{}, uint32(row))
 			return
@@ -126,6 +126,14 @@ func (p *pager) noteGone() { p.page.Gone = len(p.Since) > 0 && !p.Since.Covers(p
 
 func (p *pager) full() bool {
 	return p.work >= pageWork || p.size >= pageSize || len(p.page.Entries) >= max(p.Limit, 1)
+}
+
+// passesOver goes by a row's number alone. A collection with no value stays in, since a host may have to correct its head.
+func (p *pager) passesOver(row int) bool {
+	if p.Listing == Conflicted {
+		return !p.states.suspects.has(row)
+	}
+	return p.Listing == Keys && p.Bare && p.states.markers.has(row) && !p.store.collections.owners.has(row)
 }
 
 func (p *pager) mayBeNews(row int) bool {

@@ -62,6 +62,18 @@ func TestAPrefixCostsWhatItReturns(t *testing.T) {
 	}
 }
 
+func TestDeletedKeysTakeNoPagesOfAListing(t *testing.T) {
+	h := newHost(1)
+	for i := range 3 * pageWork {
+		if h.write(set(fmt.Sprint(i))); i%1000 != 0 {
+			h.write(record.Op{Kind: record.Del, Key: fmt.Append(nil, i)})
+		}
+	}
+	if keys, pages := listed(h.Store, Query{Listing: Keys, Match: everything, Limit: 10, Bare: true}); fmt.Sprint(keys) != "[0 1000 2000 3000 4000 5000 6000]" || pages != 1 {
+		t.Errorf("%d keys in %d pages", len(keys), pages)
+	}
+}
+
 func TestAScanBesideWritesHasEveryOlderKeyOnce(t *testing.T) {
 	h := newHost(1)
 	h.fill(3*sortTurn, 8)

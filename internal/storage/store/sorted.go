@@ -187,15 +187,15 @@ func (t *states) between(runs []run, from, prefix []byte) (parts []run) {
 }
 
 // inOrder walks several runs in one order, under the store's lock. It passes
-// over rows that are not suspects, if told to, without a look at their keys.
-func (t *states) inOrder(runs []run, suspectsOnly bool) iter.Seq[int] {
+// over the rows that are unwanted without a look at their keys.
+func (t *states) inOrder(runs []run, unwanted func(row int) bool) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		keys, read := make([][]byte, len(runs)), make([]bool, len(runs)) // of each run's first row
 		for {
 			least := -1
 			for i, r := range runs {
 				if !read[i] {
-					for suspectsOnly && len(r) > 0 && !t.suspects.has(int(r[0])) {
+					for len(r) > 0 && unwanted(int(r[0])) {
 						r = r[1:]
 					}
 					if runs[i] = r; len(r) == 0 {

@@ -73,7 +73,9 @@ func (l *lives) bytes() int64 {
 }
 
 // Lives gives the births of the members that have come by Follow.
-func (x *Index) Lives() (births []frontier.Dot) {
+func (x *Index) Lives() []frontier.Dot { return x.appendLives(make([]frontier.Dot, 0, 1)) } // inlined, it allocates nothing
+
+func (x *Index) appendLives(births []frontier.Dot) []frontier.Dot {
 	if x.lives == nil {
 		return nil
 	}

@@ -66,15 +66,19 @@ type room struct {
 
 // A setRoom is enough unless the state is a counter.
 type setRoom struct {
-	dots     [3]frontier.Dot
-	context  [1][]frontier.Dot
+	contextRoom
 	siblings [1]Sibling
 }
 
-// state keeps its context in r.
-func (r *setRoom) state(context []frontier.Dot, siblings []Sibling) State {
-	r.context[0] = context
-	return State{&r.context[0], siblings}
+type contextRoom struct {
+	dots    [3]frontier.Dot
+	context [1][]frontier.Dot
+}
+
+// keep gives a state's context, with each origin's later dot.
+func (r *contextRoom) keep(a, b []frontier.Dot) *[]frontier.Dot {
+	r.context[0] = mergeContexts(r.dots[:0], a, b)
+	return &r.context[0]
 }
 
 // Reserve gives c new memory, enough for a usual state. What it has read stays valid.

@@ -22,7 +22,7 @@ func (s State) BothWays() (short, full string) {
 	}
 	describe := func(v view) string {
 		value, ok := v.winner.value(nil)
-		left := s.with(frontier.Dot{Origin: 1, Seq: 1}, v.ended(nil)...)
+		left := s.with(frontier.Dot{Origin: 1, Seq: 1}, v.appendEnded(nil, nil)...)
 		return fmt.Sprint(value, ok, v.winner.timer(), v.winner.births(nil), v.winner.ties, v.due(), v.losing(), s.stringVersion(&v), left)
 	}
 	return describe(s.view()), describe(s.fullView())

@@ -18,8 +18,8 @@ func (s *Sibling) floorFor(doubt int64) (floor int64) {
 	if doubt > s.base.stamp {
 		floor = doubt
 	}
-	for _, t := range s.tallies {
-		floor = max(floor, t.floor)
+	for i := range s.tallies {
+		floor = max(floor, s.tallies[i].floor)
 	}
 	return floor
 }

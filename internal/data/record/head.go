@@ -2,6 +2,7 @@ package record
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"atoll/internal/data/frontier"
@@ -46,8 +47,19 @@ type Head struct {
 }
 
 // Head is that of any key. A string's shows no row.
-func (s State) Head() Head {
-	h := Head{past: s.Past(), Sure: true}
+func (s State) Head() (h Head) {
+	h.read(s)
+	return h
+}
+
+// Read is State.Head in the place of h, which saves copying so large a value.
+func (h *Head) Read(s State) {
+	*h = Head{}
+	h.read(s)
+}
+
+func (h *Head) read(s State) {
+	h.past, h.Sure = s.Past(), true
 	var latest *Sibling
 	var writers int
 	var latestShows, hasString bool
@@ -58,15 +70,17 @@ func (s State) Head() Head {
 			cleared = cleared.Union(*a.cleared)
 		}
 		if hasString = hasString || a.role() == isString; a.role() == isToken {
-			h.tokens = append(h.tokens, a.Dot)
+			h.tokens = append(slices.Grow(h.tokens, len(s.siblings)-i-1), a.Dot)
 		}
 		if a.role() != isHead {
 			continue
 		}
-		w, f := readHead(a)
+		var w word
 		if writers++; writers == 1 {
-			h.facts = f
+			w = h.facts.read(a)
 		} else {
+			var f facts
+			w = f.read(a)
 			h.facts.join(&f)
 		}
 		if latest == nil || w.exists && !latestShows || w.exists == latestShows && a.Stamp > latest.Stamp {
@@ -82,7 +96,7 @@ func (s State) Head() Head {
 	}
 	if hasString && s.stringRank().compare(h.tops[TypeString]) > 0 {
 		h.tops[TypeString] = s.stringRank()
-		if slices.ContainsFunc(h.lives, func(l headLife) bool { return l.shows }) {
+		if anyOf(h.lives, func(l *headLife) bool { return l.shows }) {
 			h.Sure, h.hollow = false, true
 		}
 	}
@@ -97,7 +111,6 @@ func (s State) Head() Head {
 			}
 		}
 	}
-	return h
 }
 
 // settle works out all that follows from the facts.
@@ -116,7 +129,9 @@ func (h *Head) settle() {
 		l.timer = l.longest(h.pins)
 		l.retime(h.pins)
 		l.mayShow = l.kind == h.Type && l.runs() && !h.isTaken(l) && h.mayStand(l)
-		if l.mayShow {
+		if l.mayShow && len(h.Live) == 0 {
+			h.Live = h.untaken(l, l.records)
+		} else if l.mayShow {
 			h.Live = h.Live.Union(h.untaken(l, l.records))
 		} else if l.shows {
 			l.shows, h.Sure, h.hollow = false, false, true
@@ -190,6 +205,12 @@ func (h *Head) rivalTop(t Type) (top rank) {
 
 // lifeOf is the life that has a birth, or nil.
 func (f *facts) lifeOf(birth frontier.Dot) *headLife {
+	if len(f.lives) > keptLives { // those of one log are in order, as a rule
+		i := sort.Search(len(f.lives)-1, func(i int) bool { return CompareDots(f.lives[i].births[0].dot, birth) >= 0 })
+		if f.lives[i].has(birth) {
+			return &f.lives[i]
+		}
+	}
 	for i := len(f.lives) - 1; i >= 0; i-- {
 		if f.lives[i].has(birth) {
 			return &f.lives[i]

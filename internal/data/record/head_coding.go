@@ -100,27 +100,35 @@ const hasStreamEnd, hasRunEnds = 1 << 6, 1 << 7
 
 // A headCoder writes or reads the value of one head.
 type headCoder struct {
-	*Coder
+	Coder
 	stamp int64
 	// Most ranks and signers of a head are the same as the last.
 	rank rank
 	by   signer
+
+	// What is read lies in these, so that a head takes few allocations.
+	births []rank
+	ranges frontier.Frontier
 }
 
-func headReader(r *wire.Reader, of *Sibling) *headCoder {
-	return &headCoder{Coder: &Coder{Origins: ReadTable(r), Own: of.Dot}, stamp: of.Stamp}
+// A headRoom is memory for a head with one life, which most have.
+type headRoom struct {
+	lives  [1]headLife
+	births [1]rank
+	ranges [1]frontier.Range
+}
+
+// open readies a zero c to read what follows the word of a head.
+func (c *headCoder) open(r *wire.Reader, of *Sibling) {
+	c.Origins, c.Own, c.stamp = ReadTable(r), of.Dot, of.Stamp
 }
 
 // encodeHead gives the value of the head that a write makes.
 func encodeHead(w *word, f *facts, by Write) []byte {
-	c := headCoder{Coder: appenders.Get().(*Coder), stamp: by.Stamp}
-	defer appenders.Put(c.Coder)
-	c.Origins.reset()
-	c.Own = by.Dot
-	defer func() { c.Own = frontier.Dot{} }()
+	c := headCoder{Coder: Coder{Own: by.Dot}, stamp: by.Stamp}
 	isCopy := w.step.log != by.Dot.Origin
 	hasTimes := w.deadline != 0 || w.due != 0
-	b := append(append(make([]byte, 0, 96), headMark...), byte(isHead), byte(w.event))
+	b := append(append(make([]byte, 0, 48+40*(len(f.lives)+len(f.removals))), headMark...), byte(isHead), byte(w.event))
 	b = wire.AppendUint(b, flag(w.exists, wordExists)|flag(w.sure, wordSure)|flag(w.timed, wordSetTimed)|flag(hasTimes, wordHasTimes)|flag(isCopy, wordHasLog))
 	if b = wire.AppendUint(b, w.step.count); isCopy {
 		b = wire.AppendFixed(b, uint64(w.step.log))
@@ -170,34 +178,55 @@ func cutWord(r *wire.Reader, a *Sibling) (w word) {
 func readTops(a *Sibling) (f facts) {
 	r := wire.NewReader(a.base.value)
 	cutWord(r, a)
-	headReader(r, a).readTops(r, &f)
+	var c headCoder
+	c.open(r, a)
+	c.readTops(r, &f)
 	return f
 }
 
 // readHead gives facts that share no memory with the sibling. A value that is malformed has no life.
 func readHead(a *Sibling) (w word, f facts) {
+	w = f.read(a)
+	return w, f
+}
+
+// read is readHead into zero facts.
+func (f *facts) read(a *Sibling) word {
 	r := wire.NewReader(a.base.value)
-	w = cutWord(r, a)
-	c := headReader(r, a)
-	c.readTops(r, &f)
-	f.lives, f.removals = readEach(r, c.readLife), readEach(r, c.readRemoval)
+	w := cutWord(r, a)
+	var c headCoder
+	c.open(r, a)
+	c.readTops(r, f)
+	c.readLives(r, f)
+	count := r.Count()
+	for f.removals = make([]removal, 0, min(count, trustedCount)); count > 0 && r.Err() == nil; count-- {
+		f.removals = append(f.removals, c.readRemoval(r))
+	}
 	if r.Len() > 0 {
 		f.before = oldFacts{c.readRecords(r), c.readRecords(r), frontier.Read(r), r.Int(), r.Int(), r.Int(), c.readRecords(r), c.readRecords(r)}
 	}
 	if r.Done() != nil {
-		return word{}, facts{}
+		*f = facts{}
+		return word{}
 	}
-	return w, f
+	return w
 }
 
-// readEach is wire.ReadList for large items. A false count takes little memory.
-func readEach[T any](r *wire.Reader, read func(*wire.Reader) T) []T {
+// trustedCount keeps a false count of large items from taking much memory.
+const trustedCount = 64
+
+func (c *headCoder) readLives(r *wire.Reader, f *facts) {
 	count := r.Count()
-	items := make([]T, 0, min(count, 2*keptLives))
-	for ; count > 0 && r.Err() == nil; count-- {
-		items = append(items, read(r))
+	if room := min(count, trustedCount); count == 1 {
+		in := new(headRoom)
+		f.lives, c.births, c.ranges = in.lives[:0], in.births[:0], in.ranges[:0]
+	} else {
+		f.lives, c.births, c.ranges, c.timers = make([]headLife, 0, room), make([]rank, 0, room), make(frontier.Frontier, 0, 2*room), make(timers, 0, room)
 	}
-	return items
+	for ; count > 0 && r.Err() == nil; count-- {
+		f.lives = append(f.lives, headLife{})
+		c.readLife(r, &f.lives[len(f.lives)-1])
+	}
 }
 
 func (c *headCoder) appendTops(b []byte, f *facts) []byte {
@@ -280,14 +309,15 @@ func (c *headCoder) appendLife(b []byte, l *headLife) []byte {
 	return b
 }
 
-func (c *headCoder) readLife(r *wire.Reader) (l headLife) {
+func (c *headCoder) readLife(r *wire.Reader, l *headLife) {
 	l.kind = Type(r.Byte())
 	flags := r.Uint()
 	l.shows, l.leapt = flags&lifeShows != 0, flags&lifeLeapt != 0
+	first := len(c.births)
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		l.births = append(l.births, c.readRank(r))
+		c.births = append(c.births, c.readRank(r))
 	}
-	if len(l.births) == 0 || l.kind >= Types || flags >= lifeUnknown {
+	if l.births = slices.Clip(c.births[first:]); len(l.births) == 0 || l.kind >= Types || flags >= lifeUnknown {
 		r.Fail()
 	}
 	l.begunBy = c.readBy(r)
@@ -309,7 +339,6 @@ func (c *headCoder) readLife(r *wire.Reader) (l headLife) {
 	if flags&lifeAdopts != 0 {
 		l.adopts = c.readRecords(r)
 	}
-	return l
 }
 
 func (c *headCoder) appendRemoval(b []byte, d *removal) []byte {
@@ -392,16 +421,20 @@ func (c *headCoder) appendRecords(b []byte, f frontier.Frontier) []byte {
 	return b
 }
 
-func (c *headCoder) readRecords(r *wire.Reader) (f frontier.Frontier) {
+func (c *headCoder) readRecords(r *wire.Reader) frontier.Frontier {
+	start := len(c.ranges)
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		first := c.readAnyDot(r)
 		next := frontier.Range{Origin: first.Origin, First: first.Seq, Last: first.Seq + r.Uint()}
-		if next.First == 0 || next.Last < next.First || len(f) > 0 && CompareDots(lastOf(f[len(f)-1]), first) >= 0 {
+		if next.First == 0 || next.Last < next.First || len(c.ranges) > start && CompareDots(lastOf(c.ranges[len(c.ranges)-1]), first) >= 0 {
 			r.Fail()
 		}
-		f = append(f, next)
+		c.ranges = append(c.ranges, next)
 	}
-	return f
+	if len(c.ranges) == start {
+		return nil
+	}
+	return slices.Clip(c.ranges[start:])
 }
 
 // A membership is the life that a cell of a row belongs to. A tomb has none.

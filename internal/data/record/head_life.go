@@ -67,7 +67,9 @@ func (l *headLife) birth(name frontier.Dot) *rank {
 	return nil
 }
 
-func (l *headLife) names() (births []frontier.Dot) {
+// names allocates nothing for one birth, once it is inlined.
+func (l *headLife) names() []frontier.Dot {
+	births := make([]frontier.Dot, 0, 1)
 	for _, b := range l.births {
 		births = append(births, b.dot)
 	}
@@ -125,7 +127,11 @@ func (l *headLife) touch(from uint64, dot frontier.Dot, adds bool) {
 	} else {
 		l.idle = l.idle.Union(own.Minus(l.records))
 	}
-	l.records, l.notice = l.records.Union(own), frontier.Dot{}
+	if l.notice = (frontier.Dot{}); own.Covers(l.records) {
+		l.records = own
+	} else {
+		l.records = l.records.Union(own)
+	}
 }
 
 // adds is the records that may have written an app's cell.
@@ -206,8 +212,8 @@ func (f *facts) add(l headLife, fuses func(*headLife) bool) *headLife {
 	for i := range f.lives {
 		if own := &f.lives[i]; fuses(own) {
 			l.fuse(own)
-		} else {
-			kept = append(kept, *own)
+		} else if kept = kept[:len(kept)+1]; len(kept) <= i {
+			kept[len(kept)-1] = *own
 		}
 	}
 	f.lives = append(kept, l)

@@ -22,9 +22,12 @@ type headWrite struct {
 	ties     frontier.Frontier
 }
 
-func (h *Head) write(s State, w Write) *headWrite {
+// write is short enough to be inlined, which keeps its result off the heap.
+func (h *Head) write(s State, w Write) *headWrite { return new(headWrite).from(h, s, w) }
+
+func (n *headWrite) from(h *Head, s State, w Write) *headWrite {
 	w.Stamp = max(w.Stamp, s.Stamp())
-	n := &headWrite{Head: *h, old: s, w: w}
+	n.Head, n.old, n.w = *h, s, w
 	n.lives, n.removals, n.tokens = slices.Clone(h.lives), slices.Clone(h.removals), slices.Clone(h.tokens)
 	return n
 }
@@ -74,10 +77,12 @@ func (s State) lastHead() (last Sibling) {
 // by ends the part of an app's op that is the same for all.
 func (n *headWrite) by(op *Op) {
 	before := n.pins
-	n.pins = n.pins.after(op, n.longest(), n.timers())
+	if len(before)+len(op.Doubts) > 0 { // or it would list every life's timers for nothing
+		n.pins = n.pins.after(op, n.longest(), n.timers())
+	}
 	for i := range before { // a pin stays for as long as it keeps edits from a DEL, or from another type
 		beatsType := func(by signer) bool { return by != n.topsBy[n.Type] && before[i].covers(by) }
-		if pin := before[i : i+1]; slices.ContainsFunc(n.topsBy[:], beatsType) || slices.ContainsFunc(n.removals, func(r removal) bool { return pin.cover(r.by) }) {
+		if pin := before[i : i+1]; slices.ContainsFunc(n.topsBy[:], beatsType) || anyOf(n.removals, func(r *removal) bool { return pin.cover(r.by) }) {
 			n.pins = n.pins.join(pin)
 		}
 	}
@@ -94,10 +99,13 @@ func (n *headWrite) raise(to rank, op *Op) {
 
 // fuseShown makes one life of those that show, which the records from a seq on have written.
 func (n *headWrite) fuseShown(from uint64, adds bool) *headLife {
-	i := slices.IndexFunc(n.lives, func(l headLife) bool { return l.shows })
-	shown := n.lives[i]
-	n.lives = slices.Delete(n.lives, i, i+1)
-	l := n.add(shown, func(other *headLife) bool { return other.shows })
+	i := indexOf(n.lives, func(l *headLife) bool { return l.shows })
+	l := &n.lives[i]
+	if i < len(n.lives)-1 {
+		shown := *l
+		n.lives = slices.Delete(n.lives, i, i+1)
+		l = n.add(shown, func(other *headLife) bool { return other.shows })
+	}
 	l.touch(from, n.w.Dot, adds)
 	l.shows = true
 	return l
@@ -126,21 +134,21 @@ func (n *headWrite) state() (next State, hidden []Sibling) {
 		was := readWord(&last)
 		said.step, said.event, said.timed = was.step, was.event, was.timed
 	}
-	head := Sibling{Write: n.w, base: base{dot: last.base.dot, stamp: last.base.stamp}, ties: n.ties}
+	head := Sibling{Write: n.w, base: base{dot: last.base.dot, stamp: last.base.stamp}, ties: slices.Clone(n.ties)}
 	if n.replaces || last.role() != isHead {
 		head.base.dot, head.base.stamp = n.w.Dot, n.w.Stamp
 	}
 	head.base.kind, head.base.exists, head.base.value = max(n.Type, TypeHash), true, encodeHead(&said, &n.facts, n.w)
-	var room [2]Sibling
-	siblings := append(append(room[:0], n.strings...), head)
+	siblings := append(make([]Sibling, 0, len(n.strings)+len(n.tokens)+1), n.strings...)
 	for _, birth := range n.tokens {
-		if i := slices.IndexFunc(n.old.siblings, func(a Sibling) bool { return a.Dot == birth }); i >= 0 {
-			siblings = append(siblings, n.old.siblings[i])
+		if held := n.old.sibling(birth); held != nil {
+			siblings = append(siblings, *held)
 		} else {
 			siblings = append(siblings, token(Write{Dot: birth, Stamp: n.w.Stamp, Writer: n.w.Writer}))
 		}
 	}
-	return n.old.with(n.w.Dot, siblings...), n.hidden
+	detachAll(siblings)
+	return n.old.withOwn(n.w.Dot, append(siblings, head)), n.hidden
 }
 
 // An Edit is what one command has done to the rows of a collection.
@@ -254,7 +262,7 @@ func (h *Head) Admits(s State, op *Op) (r Result, writes bool) {
 		r.Status = Outdated
 	case !op.allowed(anyHead, true):
 		r.Status = Skipped
-	case op.Kind == Expire && !op.retimes(h.Deadline(), slices.ContainsFunc(h.lives, func(l headLife) bool { return l.shows && l.timer.deadline != 0 })): // a PERSIST must beat the deadline of a write in doubt even so
+	case op.Kind == Expire && !op.retimes(h.Deadline(), anyOf(h.lives, func(l *headLife) bool { return l.shows && l.timer.deadline != 0 })): // a PERSIST must beat the deadline of a write in doubt even so
 		r.Status = Skipped
 		return r, op.Timing == NoDeadline && (op.Cond == Always || op.Cond == Derived) && op.Floor > s.lastHead().base.stamp
 	}
@@ -388,7 +396,7 @@ const maxHeadBytes = MaxValueBytes / 2
 
 // Worn reports whether s has a head that can hold no more.
 func (s State) Worn() bool {
-	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.role() == isHead && len(a.base.value) > maxHeadBytes })
+	return anyOf(s.siblings, func(a *Sibling) bool { return a.role() == isHead && len(a.base.value) > maxHeadBytes })
 }
 
 func (f *facts) timers() (all timers) {

@@ -73,7 +73,7 @@ func (a Absentee) Equal(b Absentee) bool {
 
 // MayBeIdle is false if h has only lives that show.
 func (h *Head) MayBeIdle() bool {
-	return len(h.removals) > 0 || slices.ContainsFunc(h.lives, func(l headLife) bool { return !l.shows })
+	return len(h.removals) > 0 || anyOf(h.lives, func(l *headLife) bool { return !l.shows })
 }
 
 // Terms changes whenever the fate of a birth's hidden cells may.
@@ -87,5 +87,5 @@ func (h *Head) Terms(birth frontier.Dot) Digest {
 
 // HasNewCell reports whether s has a value or a removal that an earlier state lacks. No chore makes one.
 func (s State) HasNewCell(earlier State) bool {
-	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !a.isOpaque() && !earlier.HasSibling(a.Dot) })
+	return anyOf(s.siblings, func(a *Sibling) bool { return !a.isOpaque() && !earlier.HasSibling(a.Dot) })
 }

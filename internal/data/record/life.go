@@ -100,11 +100,8 @@ func timedLife(first timer) *life {
 	return &in.life
 }
 
-func (l *life) clone() *life {
-	if l == nil {
-		return nil
-	}
-	in := &lifeRoom{life: *l}
+func (l *life) cloneIn(in *lifeRoom) *life {
+	in.life = *l
 	in.births, in.pins, in.timers = slices.Clone(l.births), slices.Clone(l.pins), append(in.room[:0], l.timers...)
 	return &in.life
 }
@@ -126,7 +123,9 @@ func (s *Sibling) impliedBirths(births []frontier.Dot) []frontier.Dot {
 	if len(births) == 0 && (s.base.exists || len(s.tallies) > 0) { // the second is for increments that a floor has carried to a delete
 		return append(births, cmp.Or(s.base.dot, frontier.Dot{Origin: blankOrigin, Seq: 1}))
 	}
-	slices.SortFunc(births, CompareDots)
+	if len(births) > 1 {
+		slices.SortFunc(births, CompareDots)
+	}
 	return births
 }
 
@@ -137,7 +136,7 @@ func (s *Sibling) setLife(l life) {
 		l.births = nil
 	}
 	if s.life = nil; l.births != nil || len(l.timers)+len(l.pins) > 0 || l.step != 0 || l.lift != 0 || l.last != wrote || l.earlier != "" {
-		s.life = l.clone()
+		s.life = l.cloneIn(new(lifeRoom))
 	}
 }
 
@@ -146,11 +145,29 @@ func (s *Sibling) timer() timer {
 	if s.life == nil || len(s.life.timers) == 0 {
 		return timer{}
 	}
-	if l := s.life; len(l.timers) == 1 && l.births == nil && s.base.exists && len(l.pins) == 0 && l.timers[0].birth == s.base.dot && l.timers[0].deadline != forever {
-		return l.timers[0] // as a rule
+	if only := s.onlyTimer(); only != nil {
+		return *only
 	}
 	var room [2]frontier.Dot
 	return s.life.timers.longest(s.births(room[:0]), s.life.pins)
+}
+
+// onlyTimer is the running timer of a cell that has one life, one timer and no pin, as most have. Or else it is nil.
+func (s *Sibling) onlyTimer() *timer {
+	l := s.life
+	if len(l.timers) != 1 || l.births != nil || len(l.pins) > 0 || l.timers[0].deadline <= replaced {
+		return nil
+	}
+	birth := s.base.dot
+	if !s.base.exists && len(s.tallies) == 1 && s.tallies[0].born {
+		birth = frontier.Dot{Origin: s.tallies[0].origin, Seq: s.tallies[0].first}
+	} else if !s.base.exists {
+		return nil
+	}
+	if l.timers[0].birth != birth {
+		return nil
+	}
+	return &l.timers[0]
 }
 
 // deadline is 0 if s has none, or no value.

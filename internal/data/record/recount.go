@@ -150,7 +150,7 @@ func (s State) InPassing(key []byte, headOver func(row []byte) *Head, mayChange 
 	if IsRow(key) {
 		return mayChange(Owner(key)) || mayChange(key) || headOver(key).Lacks(s)
 	}
-	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.life != nil }) && mayChange(key)
+	return anyOf(s.siblings, func(a *Sibling) bool { return a.life != nil }) && mayChange(key)
 }
 
 // name is that of the correction which takes t back.

@@ -33,10 +33,10 @@ func (h *Head) Abridged(row State) State {
 
 // hasValueOf reports whether s has the value that a bare cell lacks.
 func (s State) hasValueOf(bare *Sibling) bool {
-	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.Dot == bare.Dot && !a.in.bare })
+	return anyOf(s.siblings, func(a *Sibling) bool { return a.Dot == bare.Dot && !a.in.bare })
 }
 
 // hasBare reports whether a loser is a bare cell of s. Only a node that has its value can list it.
 func (s State) hasBare(loser Sibling) bool {
-	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.Dot == loser.Dot && a.in.bare })
+	return anyOf(s.siblings, func(a *Sibling) bool { return a.Dot == loser.Dot && a.in.bare })
 }

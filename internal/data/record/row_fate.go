@@ -27,11 +27,8 @@ func (h *Head) placeOf(a *Sibling) (*headLife, rank) {
 	if a.isOld() {
 		return h.placeOfOld(a)
 	}
-	for i := len(h.lives) - 1; i >= 0; i-- {
-		l := &h.lives[i]
-		if b := l.birth(a.in.birth); b != nil {
-			return l, *b
-		}
+	if l := h.lifeOf(a.in.birth); l != nil {
+		return l, *l.birth(a.in.birth)
 	}
 	return nil, rank{}
 }
@@ -77,14 +74,13 @@ func (h *Head) fateOfWhole(a *Sibling) fate {
 // fateIn is that of a cell of a life.
 func (h *Head) fateIn(l *headLife, birth rank, a *Sibling) fate {
 	own := h.rankOf(l, birth, a)
-	isBeaten := l.kind == TypeHash && !h.stands(l, birth, a.in.pinned) || l.kind != TypeHash && own.compare(h.rivalTop(l.kind)) <= 0
 	for i := range h.removals {
 		if h.removals[i].takes(a, birth, own) {
 			return removed
 		}
 	}
 	switch {
-	case isBeaten && l.keepsLosers():
+	case l.keepsLosers() && (l.kind == TypeHash && !h.stands(l, birth, a.in.pinned) || l.kind != TypeHash && own.compare(h.rivalTop(l.kind)) <= 0):
 		return beaten
 	case l.lapsed():
 		return overrun
@@ -143,7 +139,7 @@ func (h *Head) recounted(rivals State) State {
 
 // Lacks reports whether a row has a write that h has yet to hear of.
 func (h *Head) Lacks(row State) bool {
-	return slices.ContainsFunc(row.siblings, func(a Sibling) bool { return a.role() == isString && !h.past.Has(a.Dot) })
+	return anyOf(row.siblings, func(a *Sibling) bool { return a.role() == isString && !h.past.Has(a.Dot) })
 }
 
 // Known is a row without the writes that h has yet to hear of.
@@ -192,7 +188,7 @@ func (h *Head) Judge(t Type, row State, births []frontier.Dot) (v Judgement) {
 
 // HasDeleted reports whether a row has only cells that can never show, and that are no conflicts.
 func (h *Head) HasDeleted(row State) bool {
-	return row.Written() && !slices.ContainsFunc(row.siblings, func(a Sibling) bool { return h.fateOf(&a) < removed })
+	return row.Written() && !anyOf(row.siblings, func(a *Sibling) bool { return h.fateOf(a) < removed })
 }
 
 // Lost lists the hidden writes of a row that belong in its history: those that are beaten
@@ -267,7 +263,7 @@ func lostUnder(t Type, row State, held frontier.Frontier, taken func(*Sibling) b
 	rivals := row.only(func(a *Sibling) bool {
 		return a.role() == isString && (a.exists() && taken(a) || !a.exists() && held.Has(a.Dot))
 	})
-	if !slices.ContainsFunc(rivals.siblings, func(a Sibling) bool { return a.exists() }) {
+	if !anyOf(rivals.siblings, func(a *Sibling) bool { return a.exists() }) {
 		return nil
 	}
 	losers := needed(t, rivals).Losing()
@@ -302,7 +298,7 @@ func (h *Head) mayHaveLost(l *headLife) bool {
 	untaken := !h.isTaken(l)
 	return untaken && l.lapsed() || slices.ContainsFunc(l.births, func(b rank) bool {
 		return untaken && (b.compare(h.rivalTop(l.kind)) <= 0 || l.kind == TypeHash && h.isDeleted(l, b.dot, 0)) ||
-			slices.ContainsFunc(h.removals, func(r removal) bool { return r.lives.Has(b.dot) && b.compare(r.under) < 0 })
+			anyOf(h.removals, func(r *removal) bool { return r.lives.Has(b.dot) && b.compare(r.under) < 0 })
 	})
 }
 

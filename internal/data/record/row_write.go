@@ -17,7 +17,7 @@ func (h *Head) Hides(t Type, row State) bool {
 
 // HasTomb reports whether a row has the removal of its member, which Rejoined may keep.
 func (s State) HasTomb() bool {
-	return slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.role() == isString && !a.exists() })
+	return anyOf(s.siblings, func(a *Sibling) bool { return a.role() == isString && !a.exists() })
 }
 
 // LifeOfField is the birth of a field's value, or zero. An edit stays in that life, so that it goes with the rest of its record.
@@ -112,7 +112,7 @@ func (s State) leaving(w Write, siblings []Sibling) State {
 // Tidy is the write w that rids a row of the cells that are done with, and archives those that are Lost.
 // next is zero if it has none to remove. Neither result shares memory with the row.
 func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
-	if !slices.ContainsFunc(row.siblings, func(a Sibling) bool { return h.fateOf(&a).isDone() }) {
+	if !anyOf(row.siblings, func(a *Sibling) bool { return h.fateOf(a).isDone() }) {
 		hidden = h.lostAt(t, row, w)
 		for i := range hidden {
 			hidden[i].loss.cause = overran
@@ -125,7 +125,7 @@ func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
 
 // HasRivalIn reports whether a row has a rival cell that one of some records has written.
 func (h *Head) HasRivalIn(row State, records frontier.Frontier) bool {
-	return slices.ContainsFunc(row.siblings, func(a Sibling) bool { return a.exists() && records.Has(a.Dot) && h.fateOf(&a) == rival })
+	return anyOf(row.siblings, func(a *Sibling) bool { return a.exists() && records.Has(a.Dot) && h.fateOf(a) == rival })
 }
 
 // Taken is the write w that removes the rivals of a row as a DEL of its collection does, so that it beats nothing.

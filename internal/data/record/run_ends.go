@@ -67,6 +67,8 @@ func (e RunEnds) append(b []byte, stamp int64) []byte {
 
 func readRunEnds(r *wire.Reader, stamp int64) (e RunEnds) {
 	e.settledAt = stamp - r.Int()
-	e.last = readEach(r, func(r *wire.Reader) RunEnd { return RunEnd{r.Uint(), r.Uint(), stamp - r.Int()} })
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- { // wire.ReadList would move r to the heap
+		e.last = append(e.last, RunEnd{r.Uint(), r.Uint(), stamp - r.Int()})
+	}
 	return e
 }

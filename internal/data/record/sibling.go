@@ -97,14 +97,29 @@ func (s *Sibling) signer() signer { return signer{s.Stamp, s.Writer, s.base.auth
 
 // Clone is a copy of s that shares no memory with it.
 func (s Sibling) Clone() Sibling {
-	s.detach()
-	return s
+	one := [1]Sibling{s}
+	detachAll(one[:])
+	return one[0]
 }
 
-// detach gives s its own copy of all that it points to.
-func (s *Sibling) detach() {
-	s.base.value, s.tallies, s.ties = bytes.Clone(s.base.value), slices.Clone(s.tallies), slices.Clone(s.ties)
-	s.life, s.shares = s.life.clone(), slices.Clone(s.shares)
+// detachAll gives siblings their own copies of all that they point to. Their lives and tallies take two allocations.
+func detachAll(siblings []Sibling) {
+	lives, tallies := 0, 0
+	for i := range siblings {
+		lives, tallies = lives+int(flag(siblings[i].life != nil, 1)), tallies+len(siblings[i].tallies)
+	}
+	rooms, room := make([]lifeRoom, lives), make([]tally, 0, tallies)
+	for i := range siblings {
+		s := &siblings[i]
+		s.base.value, s.ties, s.shares = bytes.Clone(s.base.value), slices.Clone(s.ties), slices.Clone(s.shares)
+		if first := len(room); s.tallies != nil {
+			room = append(room, s.tallies...)
+			s.tallies = slices.Clip(room[first:])
+		}
+		if s.life != nil {
+			s.life, rooms = s.life.cloneIn(&rooms[0]), rooms[1:]
+		}
+	}
 }
 
 // String gives all of s, for a test's or a simulator's report.

@@ -39,23 +39,24 @@ func (s State) simpleValue(top *Sibling, buf []byte) ([]byte, bool) {
 
 // lastOfLives is the cell that runs, if all the others are earlier lives that have ended and are of no consequence. A rate limit is like that.
 func (s State) lastOfLives() (last *Sibling) {
-	var room [16]frontier.Dot
-	births := room[:0]
+	var born frontier.Dot // the last birth, while each cell has one and they rise
+	plain := true
 	for i := range s.siblings {
 		a := &s.siblings[i]
 		if a.isOpaque() || a.life == nil || len(a.life.pins) > 0 || a.life.lift != 0 || a.life.earlier != "" || a.followsDoubt() {
 			return nil
 		}
+		own := a.onlyTimer()
+		if plain = plain && own != nil && CompareDots(born, own.birth) < 0; plain {
+			born = own.birth
+		}
 		if !a.life.isMarked() && last == nil && !a.isPlain() {
 			last = a
-		} else if !a.life.isMarked() || a.life.end.deadline != a.timer().deadline {
+		} else if !a.life.isMarked() || (own == nil || a.life.end.deadline != own.deadline) && a.life.end.deadline != a.timer().deadline {
 			return nil
 		}
-		var own [2]frontier.Dot
-		births = append(births, a.births(own[:0])...)
 	}
-	slices.SortFunc(births, CompareDots)
-	if last == nil || len(slices.Compact(births)) < len(births) {
+	if last == nil || !plain && s.sharesBirths() {
 		return nil
 	}
 	for i := range s.siblings {
@@ -64,4 +65,15 @@ func (s State) lastOfLives() (last *Sibling) {
 		}
 	}
 	return last
+}
+
+// sharesBirths reports whether two cells have a life in common.
+func (s State) sharesBirths() bool {
+	births := make([]frontier.Dot, 0, 16)
+	for i := range s.siblings {
+		var own [2]frontier.Dot
+		births = append(births, s.siblings[i].births(own[:0])...)
+	}
+	slices.SortFunc(births, CompareDots)
+	return len(slices.Compact(births)) < len(births)
 }

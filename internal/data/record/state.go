@@ -47,17 +47,15 @@ func (s State) Clone() State {
 	if s.IsZero() {
 		return State{}
 	}
-	in := new(setRoom)
-	return in.state(append(in.dots[:0], s.context()...), in.copyOf(s.siblings))
-}
-
-// copyOf shares no memory with siblings.
-func (r *setRoom) copyOf(siblings []Sibling) []Sibling {
-	siblings = append(r.siblings[:0], siblings...)
-	for i := range siblings {
-		siblings[i].detach()
+	var clone State
+	if len(s.siblings) <= 1 {
+		in := new(setRoom)
+		clone = State{in.keep(s.context(), nil), append(in.siblings[:0], s.siblings...)}
+	} else {
+		clone = State{new(contextRoom).keep(s.context(), nil), slices.Clone(s.siblings)}
 	}
-	return siblings
+	detachAll(clone.siblings)
+	return clone
 }
 
 // Within reports whether f holds every write that s has seen. A node that holds
@@ -86,13 +84,24 @@ func (s State) hasSeen(d frontier.Dot) bool {
 }
 
 // HasSibling reports whether s has the write d, and no write that replaces it.
-func (s State) HasSibling(d frontier.Dot) bool {
-	for i := range s.siblings {
-		if s.siblings[i].Dot == d {
-			return true
+func (s State) HasSibling(d frontier.Dot) bool { return s.sibling(d) != nil }
+
+// sibling is that write, or nil. A key can have many ended lives, so it halves the search while that pays.
+func (s State) sibling(d frontier.Dot) *Sibling {
+	among := s.siblings
+	for len(among) > 4 {
+		if middle := len(among) / 2; CompareDots(d, among[middle].Dot) < 0 {
+			among = among[:middle]
+		} else {
+			among = among[middle:]
 		}
 	}
-	return false
+	for i := range among {
+		if among[i].Dot == d {
+			return &among[i]
+		}
+	}
+	return nil
 }
 
 func (s State) hasReplaced(d frontier.Dot) bool { return s.hasSeen(d) && !s.HasSibling(d) }
@@ -207,7 +216,11 @@ func (s State) exists() bool {
 
 // showsHead reports whether a collection outranks all the cells of s. It may have no member.
 func (s State) showsHead() bool {
-	return s.HasHead() && (!slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !a.isOpaque() }) || s.view().underHead)
+	return s.HasHead() && (!s.hasCell() || s.view().underHead)
+}
+
+func (s State) hasCell() bool {
+	return anyOf(s.siblings, func(a *Sibling) bool { return !a.isOpaque() })
 }
 
 // Type is TypeString for a key with no value.
@@ -231,10 +244,15 @@ func (s State) Stamp() int64 {
 
 // with is the record at dot that leaves s with just some siblings. It shares no memory with them.
 func (s State) with(dot frontier.Dot, siblings ...Sibling) State {
-	in := new(setRoom)
-	next := in.state(mergeContexts(in.dots[:0], s.context(), []frontier.Dot{dot}), in.copyOf(siblings))
-	sortByDot(next.siblings)
-	return next
+	siblings = slices.Clone(siblings)
+	detachAll(siblings)
+	return s.withOwn(dot, siblings)
+}
+
+// withOwn is with, for siblings that it may keep as they are.
+func (s State) withOwn(dot frontier.Dot, siblings []Sibling) State {
+	sortByDot(siblings)
+	return State{new(contextRoom).keep(s.context(), []frontier.Dot{dot}), siblings}
 }
 
 // sortByDot copies no sibling if they are in order, as they mostly are.
@@ -289,11 +307,14 @@ func (s State) Forked() bool {
 func (s State) Touches(f frontier.Frontier) bool { return slices.ContainsFunc(s.context(), f.Has) }
 
 // anyOf is slices.ContainsFunc for items that are too large to copy.
-func anyOf[T any](items []T, is func(*T) bool) bool {
+func anyOf[T any](items []T, is func(*T) bool) bool { return indexOf(items, is) >= 0 }
+
+// indexOf is the same for slices.IndexFunc.
+func indexOf[T any](items []T, is func(*T) bool) int {
 	for i := range items {
 		if is(&items[i]) {
-			return true
+			return i
 		}
 	}
-	return false
+	return -1
 }

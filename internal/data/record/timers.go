@@ -102,6 +102,9 @@ func (ts timers) overruled(births []frontier.Dot, by pin) timers {
 
 // longest is the timer that counts for some fused lives, or the zero timer if they have no deadline.
 func (ts timers) longest(births []frontier.Dot, pinned pins) (longest timer) {
+	if len(ts) == 1 && len(births) == 1 && len(pinned) == 0 && ts[0].birth == births[0] && ts[0].deadline > replaced {
+		return ts[0] // as a rule
+	}
 	for _, birth := range births {
 		if !ts.has(birth) {
 			return timer{}

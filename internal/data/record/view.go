@@ -38,8 +38,9 @@ func (c *cell) shows() bool { return c.runs() && !c.beaten }
 // A lifeView is the lives that some cells have fused.
 type lifeView struct {
 	life
-	timer timer
-	ended bool
+	timer    timer
+	ended    bool
+	from, to int // its cells are among these
 }
 
 var neverWritten Sibling
@@ -88,15 +89,17 @@ func (s State) winner() *Sibling { return s.view().winner }
 func (v *view) foldLives(headPins pins) {
 	v.lives = make([]lifeView, len(v.cells))
 	timed := len(headPins) > 0 || slices.ContainsFunc(v.cells, func(c cell) bool { return c.Sibling.life != nil })
+	fuses := timed && State{siblings: v.siblings}.sharesBirths()
 	for i := range v.cells {
 		c := &v.cells[i]
-		if c.life = &v.lives[i]; !timed {
+		c.life = &v.lives[i]
+		if c.life.from, c.life.to = i, i+1; !timed {
 			continue
 		}
 		own := c.Sibling.life.orNone()
 		c.life.life = life{births: c.births(nil), timers: own.timers, pins: own.pins, earlier: own.earlier}
-		for _, earlier := range v.cells[:i] {
-			if other := earlier.life; other != c.life && slices.ContainsFunc(other.births, c.life.has) {
+		for j := 0; fuses && j < i; j++ {
+			if other := v.cells[j].life; other != c.life && slices.ContainsFunc(other.births, c.life.has) {
 				v.fuse(c.life, other)
 			}
 		}
@@ -123,6 +126,7 @@ func (l *life) add(other *life) {
 
 func (v *view) fuse(into, other *lifeView) {
 	into.add(&other.life)
+	into.from = min(into.from, other.from)
 	*other = lifeView{}
 	for i := range v.cells {
 		if v.cells[i].life == other {
@@ -134,7 +138,7 @@ func (v *view) fuse(into, other *lifeView) {
 // cellsOf yields those of one life.
 func (v *view) cellsOf(l *lifeView) func(yield func(*cell) bool) {
 	return func(yield func(*cell) bool) {
-		for i := range v.cells {
+		for i := l.from; i < l.to; i++ {
 			if v.cells[i].life == l && !yield(&v.cells[i]) {
 				return
 			}
@@ -175,6 +179,9 @@ func (v *view) hasEnded(l *lifeView) bool {
 
 // applyPins finds the cells that are writes in doubt, and have been overruled.
 func (v *view) applyPins(headPins pins) {
+	if len(headPins) == 0 && !slices.ContainsFunc(v.cells, func(c cell) bool { return len(c.Sibling.life.orNone().pins) > 0 }) {
+		return
+	}
 	for i := range v.cells {
 		c := &v.cells[i]
 		c.void = slices.ContainsFunc(headPins, func(p pin) bool { return p.kind != afterRetime && p.beats(c.signer()) })

@@ -57,17 +57,20 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 		own.base.value = op.Value
 		v.goOn(own, op, w, v.winner.life.orNone())
 	default:
-		*own, replacesAll = v.overwritten(op, w.above(s.highest(&v))), true
+		v.overwrite(own, op, w.above(s.highest(&v)))
+		replacesAll = true
 	}
 	own.ties = s.tiesAfter(op, w.Dot, v.winner)
 	left := s.heads()
 	if !replacesAll {
-		left = append(left, v.ended(op.Gone)...)
+		left = v.appendEnded(left, op.Gone)
 	}
 	if len(left) > 0 {
-		return s.with(w.Dot, append(left, *own)...), v.losing(), r
+		left = append(left, *own)
+		detachAll(left)
+		return s.withOwn(w.Dot, left), v.losing(), r
 	}
-	return in.state(mergeContexts(in.dots[:0], s.context(), []frontier.Dot{w.Dot}), in.siblings[:]), v.losing(), r
+	return State{in.keep(s.context(), []frontier.Dot{w.Dot}), in.siblings[:]}, v.losing(), r
 }
 
 // check gives the result of op, as far as it depends on what the key shows.
@@ -146,9 +149,10 @@ func (s State) highest(v *view) rank {
 	return head.max(top.rank())
 }
 
-// overwritten is the cell of a Set or a Del. A Set begins a life.
-func (v *view) overwritten(op *Op, w Write) Sibling {
-	next := Sibling{Write: w, base: base{dot: w.Dot, stamp: w.Stamp, author: op.Author, dated: op.Merging == Dated}}
+// overwrite makes the cell of a Set or a Del. A Set begins a life.
+func (v *view) overwrite(next *Sibling, op *Op, w Write) {
+	*next = Sibling{}
+	next.Write, next.base.dot, next.base.stamp, next.base.author, next.base.dated = w, w.Dot, w.Stamp, op.Author, op.Merging == Dated
 	if op.Kind == Set && op.Timing != passed {
 		next.base.value, next.base.exists = op.Value, true
 	}
@@ -156,11 +160,11 @@ func (v *view) overwritten(op *Op, w Write) Sibling {
 	switch op.Timing.Rule() {
 	case NoDeadline:
 		if !op.Merging.Pins() {
-			return next
+			return
 		}
 	case At:
 		next.life = timedLife(firstTimer(w.Dot, op.Delta, op.setting))
-		return next
+		return
 	case passed:
 		l.last = expired
 	case KeepDeadline:
@@ -174,7 +178,6 @@ func (v *view) overwritten(op *Op, w Write) Sibling {
 		next.base.stamp = next.Stamp
 	}
 	next.setLife(l)
-	return next
 }
 
 // counted is the cell of an increment. One that finds the key missing begins a life.
@@ -245,8 +248,11 @@ func (v *view) goOn(next *Sibling, op *Op, w Write, from *life) {
 	next.setLife(l)
 }
 
-// ended lists the cells that a write leaves: those of ended lives which another island may yet renew.
-func (v *view) ended(gone Gone) (left []Sibling) {
+// appendEnded appends the cells that a write leaves: those of ended lives which another island may yet renew.
+func (v *view) appendEnded(left []Sibling, gone Gone) []Sibling {
+	if len(v.siblings) > 1 {
+		left = slices.Grow(left, len(v.siblings))
+	}
 	for i := 0; v.cells == nil && i < len(v.siblings); i++ {
 		if a := &v.siblings[i]; a.life.isMarked() && a.mayCountAgain() && (gone == nil || !gone.has(a, a.births(nil))) {
 			left = append(left, *a)
@@ -282,11 +288,11 @@ func (g Gone) has(a *Sibling, births []frontier.Dot) bool {
 
 // stringsLeft is for the write at dot of a collection whose rank is top. It gives the cells that stay, and the losers to archive.
 func (s State) stringsLeft(op *Op, top rank, dot frontier.Dot) (left, hidden []Sibling) {
-	if !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !a.isOpaque() }) {
+	if !s.hasCell() {
 		return nil, nil
 	}
 	v := s.view()
-	left = v.ended(op.Gone)
+	left = v.appendEnded(nil, op.Gone)
 	for _, a := range s.siblings {
 		own := a.top()
 		switch {

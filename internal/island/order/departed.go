@@ -11,7 +11,7 @@ import (
 // overwrittenSince reports whether a write whose client has gone goes before another node's SET or DEL of its key, which then hides it.
 // It has waited in its node, so its app may have moved on with no token. That node puts its own writes in order.
 func (s *sequencer) overwrittenSince(st *step, state record.State) bool {
-	turn := s.turns.turn
+	turn := &s.turns.turn
 	if turn.Session != 0 || turn.Since == 0 || len(s.results) < s.lastUntil || s.work.inScript {
 		return false
 	}

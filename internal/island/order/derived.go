@@ -16,7 +16,7 @@ const MaxToldBytes = 512 << 10
 
 // read runs a Read or a Declare.
 func (s *sequencer) read(st *step) record.Result {
-	state := s.living(st).Clone()
+	state := s.livingCopy(st)
 	if !s.work.inScript { // whose keys have their entries
 		s.add(st.op.Key, state, nil)
 		s.noteTies(st.op.Key, state)
@@ -69,7 +69,7 @@ type Torn func(carried frontier.Frontier, states iter.Seq2[[]byte, record.State]
 
 // require runs a Require. The steps that rest on a key cannot be put before a later write of it, so then they come last.
 func (s *sequencer) require(st *step) record.Result {
-	state := s.living(st).Clone()
+	state := s.livingCopy(st)
 	s.add(st.op.Key, state, nil)
 	if s.noteTies(st.op.Key, state); s.meets(&st.op, state) {
 		if s.overwrittenSince(st, state) {

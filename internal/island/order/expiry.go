@@ -21,6 +21,15 @@ func (s *sequencer) living(st *step) record.State {
 	return state
 }
 
+// livingCopy is living, in memory of its own. A state with a head is in that already.
+func (s *sequencer) livingCopy(st *step) record.State {
+	state := s.living(st)
+	if state.HasHead() {
+		return state
+	}
+	return state.Clone()
+}
+
 // stringsOnly, as the condition of an End, keeps it from logging a head ahead of its rows.
 const stringsOnly = record.Derived
 

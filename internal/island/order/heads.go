@@ -39,18 +39,19 @@ func (s *sequencer) noteReadsOfPart(st *step, state record.State) {
 
 // withMembers first logs which lives have a member, if a merge has left the head wrong about that.
 func (s *sequencer) withMembers(st *step, state record.State) record.State {
-	key, head := st.op.Key, state.Head()
-	if s.livingHead = head; head.Candidates() == 0 {
+	key, head := st.op.Key, &s.livingHead
+	if head.Read(state); head.Candidates() == 0 {
 		return state
 	}
 	// A word that is sure holds, even against rows that a merge has yet to remove. A chore checks it once all have come.
-	if head.Sure && s.unheld(key, &head) == nil && (!st.op.IsChore() || !s.holdsAll(key, &head)) {
+	if head.Sure && s.unheld(key, head) == nil && (!st.op.IsChore() || !s.holdsAll(key, head)) {
 		return state
 	}
-	if !Blind(st.op) && !s.isChore() && mindsVacancy(&st.op, &head) {
-		s.settleVacancy(st, state, &head)
+	head = new(*head)
+	if !Blind(st.op) && !s.isChore() && mindsVacancy(&st.op, head) {
+		s.settleVacancy(st, state, head)
 	}
-	if s.livingHead = s.byRows(key, &head); !head.Agrees(s.livingHead.Births()) {
+	if s.livingHead = s.byRows(key, head); !head.Agrees(s.livingHead.Births()) {
 		state, _ = s.livingHead.Tended(state, nil, s.builder.Next())
 		s.add(key, state, nil)
 	}

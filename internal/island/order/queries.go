@@ -124,7 +124,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 func (s *sequencer) runQuery(st *step) record.Result {
 	r := wire.NewReader(st.op.Value)
 	q, waiter, room := collection.ReadQuery(r), collection.ReadWaiter(r), maxMovedBytes
-	if s.add(st.op.Key, s.living(st).Clone(), nil); q == nil || r.Done() != nil {
+	if s.add(st.op.Key, s.livingCopy(st), nil); q == nil || r.Done() != nil {
 		return record.Result{Status: record.OtherType}
 	}
 	tells := st.op.Kind == record.Select || st.op.WantOld

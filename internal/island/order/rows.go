@@ -11,11 +11,16 @@ import (
 
 // opened is the collection whose rows the host is working on.
 type opened struct {
-	step  step // its Open
+	step step // its Open
+	head record.Head
+	editing
+}
+
+// editing is the part of that which is small enough to make anew for each command.
+type editing struct {
 	is    bool
 	kind  record.Type
 	state record.State // of the head, which has yet to be logged
-	head  record.Head
 	stamp int64
 	edit  record.Edit
 
@@ -73,11 +78,14 @@ func (o *opened) fits() bool {
 func (s *sequencer) lookAt(st *step) *opened {
 	s.closeRows()
 	state, t := s.living(st), st.op.Opens()
-	o, head := &s.opened, s.livingHead
-	if !state.HasHead() { // or else it is a copy already
-		state, head = state.Clone(), state.Head()
+	o, head := &s.opened, &s.opened.head
+	if state.HasHead() { // it is a copy already
+		*head = s.livingHead
+	} else {
+		state = state.Clone()
+		head.Read(state)
 	}
-	*o = opened{step: *st, is: true, kind: t, state: state, head: head, edit: record.Edit{Type: t, First: s.builder.Next(), Chore: s.isChore()}}
+	o.step, o.editing = *st, editing{is: true, kind: t, state: state, edit: record.Edit{Type: t, First: s.builder.Next(), Chore: s.isChore()}}
 	if !head.Exists {
 		o.stamp = max(s.turns.stamp, state.Stamp(), s.turns.under.LeastStamp(state), head.LeastStamp(t, o.edit.First))
 		o.edit.Born = o.stamp

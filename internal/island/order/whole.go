@@ -72,10 +72,11 @@ func (s *sequencer) holdsAll(key []byte, head *record.Head) bool {
 
 // needWhole reports whether the host has all the rows of a key in some state. If not, the request waits for them, or is refused.
 func (s *sequencer) needWhole(key []byte, state record.State) bool {
-	if !state.HasHead() {
-		return true
-	}
-	w := s.wholeness(key, new(state.Head()))
+	return !state.HasHead() || s.needWholeUnder(key, state, new(state.Head()))
+}
+
+func (s *sequencer) needWholeUnder(key []byte, state record.State, head *record.Head) bool {
+	w := s.wholeness(key, head)
 	if w == merging && s.fetch(key, state, fullFetch).running() {
 		s.await(key)
 	} else if w != whole {
@@ -90,7 +91,7 @@ func (s *sequencer) mayRead(key []byte, state record.State, head *record.Head) b
 		s.sawPart = append(s.sawPart, key)
 		return true
 	}
-	return s.needWhole(key, state)
+	return s.needWholeUnder(key, state, head)
 }
 
 // preferWhole is for a command that must go on in a merge, and does better with all the rows. It waits for them only briefly, and not behind other fetches.

@@ -166,7 +166,7 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 	state, _ := s.states.decode(&s.collections.coder, rest)
 	if !isRow {
 		s.collections.owners.add(row)
-		m := s.change(e.Key, func(m *members) { s.followHead(m, state.Head()) })
+		m := s.change(e.Key, func(m *members) { s.followHead(m, state) })
 		if s.states.idle.note(row, m.misstated || m.head.MayBeIdle()); m.suspected() {
 			s.states.suspects.add(row)
 		}
@@ -246,9 +246,9 @@ func (s *Store) judge(m *members, row int, key []byte, state record.State, chang
 }
 
 // followHead takes time for each member only if a merge has hidden some of them, or brought some back.
-func (s *Store) followHead(m *members, head record.Head) {
-	old := m.head
-	m.head = head
+func (s *Store) followHead(m *members, state record.State) {
+	old, head := m.head, &m.head
+	head.Read(state)
 	change := head.Since(&old, m.shown.Lives())
 	if m.extras != nil && (change == record.Rejudge || change != record.Same && head.TakesEnded(&old)) { // a cell that comes back may be a rival, or have been one
 		for t := range record.Types {
@@ -277,7 +277,7 @@ func (s *Store) followHead(m *members, head record.Head) {
 		for key := range m.suspects.Clone().From("") { // a cell that has lost to a removal is in neither index
 			s.judgeAgain(m, []byte(key), false)
 		}
-		m.wake(&head, nil)
+		m.wake(head, nil)
 	}
 	ahead := m.ahead
 	m.ahead = ahead[:0]

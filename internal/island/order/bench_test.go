@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -100,7 +102,7 @@ func BenchmarkCommands(b *testing.B) {
 	}
 }
 
-// BenchmarkWrites splits a host's time for one command into ordering and applying. The keys fit the processor's cache.
+// BenchmarkWrites splits a host's processor time for one command into ordering and applying. The keys fit the processor's cache.
 func BenchmarkWrites(b *testing.B) {
 	const keys, perBatch = 128, 64
 	rng, value := rand.New(rand.NewPCG(1, 1)), []byte("0123456789abcdef")
@@ -163,22 +165,28 @@ func BenchmarkWrites(b *testing.B) {
 			size, commands := 0, 0
 			b.ReportAllocs()
 			for b.ResetTimer(); commands < b.N; commands += perBatch {
-				u, start := bundles[commands/perBatch%len(bundles)], time.Now()
+				u, start := bundles[commands/perBatch%len(bundles)], processorTime()
 				u.first = s.taken[1] + 1
 				for s.begin(*s.stamp); len(u.requests) > 0; {
 					s.orderNext(&u)
 				}
 				batch, _ := s.finish()
-				ordered := time.Now()
+				ordered := processorTime()
 				s.store.Apply(batch)
 				s.Applied(batch)
-				ordering, applying, size = ordering+ordered.Sub(start), applying+time.Since(ordered), size+len(batch.Data)
+				ordering, applying, size = ordering+ordered-start, applying+processorTime()-ordered, size+len(batch.Data)
 			}
 			b.ReportMetric(float64(ordering)/float64(commands), "order-ns/op")
 			b.ReportMetric(float64(applying)/float64(commands), "apply-ns/op")
 			b.ReportMetric(float64(size)/float64(commands), "feed-B/op")
 		})
 	}
+}
+
+func processorTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // every Linux has it
+	return time.Duration(now.Nano())
 }
 
 func inAnHour(op record.Op) record.Op {

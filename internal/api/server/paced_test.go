@@ -38,8 +38,9 @@ func TestScansAndHistoriesWaitTheirTurnUntilTheirDeadline(t *testing.T) {
 	c.script("GET k", "100")
 }
 
-func TestAPortableCursorPassesDeletedKeys(t *testing.T) {
+func TestAPortableCursorPassesEmptyPagesAndDeletedKeys(t *testing.T) {
 	c := start(t, Config{}).dial()
-	c.script("MSET a 1 b 1 c 1", "+OK", "DEL a b", ":2", "SCAN . COUNT 1", "[.Yg []]", "SCAN .Yg COUNT 1", "[.Yw []]",
+	c.script("MSET a 1 b 1 c 1", "+OK", "SCAN . COUNT 1 TYPE set", "[.Yg []]", "SCAN .Yg COUNT 1 TYPE set", "[.Yw []]",
+		"DEL a b", ":2", "SCAN . COUNT 1", "[0 [c]]",
 		"SCAN .Yw AFTER a", "[0 [c]]", "SCAN .!", "-ERR invalid cursor")
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -37,6 +38,9 @@ type options struct {
 	keys, ioThreads      int
 	writers, readers     int // connections
 	warmUp, length, rest time.Duration
+
+	features         bool
+	members, repeats int
 }
 
 // A system is a product and its settings.
@@ -45,9 +49,21 @@ type system struct {
 	start   func(*cluster, *options) error
 }
 
+func systemsOf(o *options) map[string]system {
+	return map[string]system{
+		"atoll":          {&o.atoll, startAtoll},
+		"valkey":         {&o.valkey, func(c *cluster, o *options) error { return startValkey(c, o, 1) }},
+		"valkey-threads": {&o.valkey, func(c *cluster, o *options) error { return startValkey(c, o, o.ioThreads) }},
+		"etcd":           {&o.etcd, startEtcd},
+	}
+}
+
 func main() {
 	var o options
-	flag.StringVar(&o.systems, "systems", "atoll,valkey,valkey-threads,etcd", "what to measure")
+	flag.BoolVar(&o.features, "features", false, "time each feature, as a share of the first system's rate")
+	flag.IntVar(&o.members, "members", 100_000, "with -features, the size of the large inputs")
+	flag.IntVar(&o.repeats, "repeats", 3, "with -features, the alternating runs, of which the median counts")
+	flag.StringVar(&o.systems, "systems", "", "what to measure (default atoll,valkey,valkey-threads,etcd; with -features, valkey,atoll)")
 	flag.Func("only", "take only the figures whose labels match this `pattern`", func(pattern string) (err error) {
 		o.only, err = regexp.Compile(pattern)
 		return err
@@ -61,11 +77,14 @@ func main() {
 	flag.IntVar(&o.writers, "writers", 256, "connections that write")
 	flag.IntVar(&o.readers, "readers", 64, "connections that read")
 	flag.DurationVar(&o.warmUp, "warm-up", 500*time.Millisecond, "uncounted load before each figure")
-	flag.DurationVar(&o.length, "length", 5*time.Second, "counted load for each figure")
+	flag.DurationVar(&o.length, "length", 0, "counted load for each figure (default 5s; with -features, 400ms)")
 	flag.DurationVar(&o.rest, "rest", 20*time.Second, "idle time before the last look at memory")
 	// With a thread for each of 32 cores, the generator itself held every system to about half its reads.
 	threads := flag.Int("threads", min(8, runtime.NumCPU()), "the load generator's threads")
-	flag.Parse()
+	if flag.Parse(); o.features {
+		o.systems, o.length = cmp.Or(o.systems, "valkey,atoll"), cmp.Or(o.length, 400*time.Millisecond)
+	}
+	o.systems, o.length = cmp.Or(o.systems, "atoll,valkey,valkey-threads,etcd"), cmp.Or(o.length, 5*time.Second)
 	runtime.GOMAXPROCS(*threads)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, &o, os.Stdout, os.Stderr)
@@ -79,12 +98,10 @@ func run(ctx context.Context, o *options, out, progress io.Writer) error {
 	if min(o.keys, o.ioThreads, o.writers, o.readers) < 1 || o.keys > maxKeys || o.length <= 0 {
 		return fmt.Errorf("counts and -length must be positive, and -keys at most %d", maxKeys)
 	}
-	systems := map[string]system{
-		"atoll":          {&o.atoll, startAtoll},
-		"valkey":         {&o.valkey, func(c *cluster, o *options) error { return startValkey(c, o, 1) }},
-		"valkey-threads": {&o.valkey, func(c *cluster, o *options) error { return startValkey(c, o, o.ioThreads) }},
-		"etcd":           {&o.etcd, startEtcd},
+	if o.features && (o.members < 200 || o.members > 1_000_000 || o.repeats < 1 || strings.Contains(o.systems, "etcd") || !strings.Contains(o.systems, "atoll")) {
+		return errors.New("-features needs 200 to 1,000,000 -members, positive -repeats, and -systems with atoll and without etcd")
 	}
+	systems := systemsOf(o)
 	dir, err := os.MkdirTemp(o.dir, ".peers-")
 	if err != nil {
 		return err
@@ -110,6 +127,9 @@ func run(ctx context.Context, o *options, out, progress io.Writer) error {
 		}
 	}
 
+	if o.features {
+		return compareFeatures(ctx, o, dir, out, progress)
+	}
 	keys := newKeys(o.keys)
 	var results []*result
 	for _, name := range names {

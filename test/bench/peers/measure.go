@@ -12,6 +12,10 @@ type entrance struct {
 	name string
 	pid  int
 	ways []dialer // to write; each is tried, and the fastest counts
+
+	addr, http string
+	valkey     bool
+	leader     *entrance // which orders its writes
 }
 
 type result struct {
@@ -63,6 +67,11 @@ func measure(c *cluster, o *options, k *keys) (results []*result, err error) {
 	row("resident MiB, just filled", memory("VmRSS"))
 	row("saved writes/s", write(o.writers, 1, perSecond))
 	row("saved writes/s, 32 deep", write(o.writers, deep, perSecond))
+	row("processor ns of a write, 32 deep", func(e entrance) (float64, error) {
+		before := processorTime(e.pid)
+		waits, err := load{o.writers, deep, client.write}.run(c.ctx, e.ways[len(e.ways)-1], &options{length: o.length}, k)
+		return float64(processorTime(e.pid)-before) / float64(max(len(waits), 1)*deep), err
+	})
 	row("one writer's p50, us", write(1, 1, medianMicros))
 	row("reads/s", read(1))
 	row("reads/s, 32 deep", read(deep))

@@ -58,8 +58,38 @@ func TestMeasuresAtoll(t *testing.T) {
 	if err := run(t.Context(), small(t, "atoll"), &out, t.Output()); err != nil {
 		t.Fatal(err)
 	}
-	if table := out.String(); strings.Count(table, "\n") != 9 || !strings.Contains(table, "atoll/third") {
+	if table := out.String(); strings.Count(table, "\n") != 10 || !strings.Contains(table, "atoll/third") {
 		t.Errorf("the table is:\n%s", table)
+	}
+}
+
+func TestEveryFeatureGetsRightAnswersFromAtoll(t *testing.T) {
+	var out strings.Builder
+	o := small(t, "atoll")
+	o.features, o.members, o.repeats, o.length = true, 200, 1, time.Nanosecond
+	if err := run(t.Context(), o, &out, t.Output()); err != nil {
+		t.Fatal(err)
+	}
+	if table := out.String(); strings.Count(table, "\n") != 1+len(features(o.members)) || !strings.Contains(table, "atoll/cache") {
+		t.Errorf("the table is:\n%s", table)
+	}
+}
+
+func TestAFeaturesWrongAnswersFail(t *testing.T) {
+	for answer, want := range map[string]string{
+		"*2\r\n$1\r\na\r\n:7\r\n:3\r\n": "right", "*2\r\n$1\r\nb\r\n:7\r\n:3\r\n": "wrong", "*2\r\n$1\r\na\r\n:7\r\n:9\r\n": "wrong",
+		"$-1\r\n:3\r\n": "wrong", "-ERR no\r\n:3\r\n": "wrong", "-TRYAGAIN later\r\n:3\r\n": "refused",
+	} {
+		near, far := net.Pipe()
+		go io.Copy(io.Discard, far)
+		c, got := &caller{conn: near, in: bufio.NewReader(strings.NewReader(answer))}, "right"
+		c.want("a 7", "ONE")
+		if c.check(between(1, 5), "TWO"); !c.flush() {
+			got = map[bool]string{true: "refused", false: "wrong"}[c.err == nil]
+		}
+		if near.Close(); got != want {
+			t.Errorf("%q counts as %s: %v", answer, got, c.err)
+		}
 	}
 }
 

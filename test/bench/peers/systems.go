@@ -11,13 +11,17 @@ import (
 )
 
 // startAtoll measures at the host, as the others are measured at their leaders,
-// and at the node that is neither host nor standby, as most apps are.
+// and at the node that is neither host nor standby, as most apps are. Features are timed at a cache too.
 func startAtoll(c *cluster, o *options) error {
-	addrs, err := freeAddresses(6) // for apps, then for the mesh
+	ids, roles := []string{"a", "b", "c"}, []string{"keeper", "keeper", "keeper", "cache"}
+	if o.features {
+		ids = append(ids, "d")
+	}
+	addrs, err := freeAddresses(3 * len(ids))
 	if err != nil {
 		return err
 	}
-	ids := []string{"a", "b", "c"}
+	mesh, web := addrs[len(ids):], addrs[2*len(ids):]
 	founder := filepath.Join(c.dir, ids[0])
 	if text, err := exec.CommandContext(c.ctx, o.atoll, "init", "--dir", founder, "--id", ids[0]).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w\n%s", err, text)
@@ -25,18 +29,18 @@ func startAtoll(c *cluster, o *options) error {
 	pids := make([]int, len(ids))
 	for i, id := range ids {
 		args := []string{"serve", "--dir", filepath.Join(c.dir, id), "--id", id, "--ram-gib", strconv.Itoa(32 >> i),
-			"--resp", addrs[i], "--listen", addrs[3+i], "--advertise", addrs[3+i], "--http", profileAddress()}
+			"--resp", addrs[i], "--listen", mesh[i], "--advertise", mesh[i], "--http", web[i], "--role", roles[i]}
 		if i > 0 {
-			args = append(args, "--seed", addrs[3], "--secret-file", filepath.Join(founder, "secret"))
+			args = append(args, "--seed", mesh[0], "--secret-file", filepath.Join(founder, "secret"))
 		}
 		if pids[i], err = c.spawn(o.atoll, args...); err != nil {
 			return err
 		}
 	}
-	third := 2
+	third, ready := 2, map[string]string{"keeper": "atoll_ready:1", "cache": "atoll_fresh:1"}
 	for i := range ids {
 		err := c.await(func() error {
-			text, err := info(addrs[i], "process_id:"+strconv.Itoa(pids[i]), "atoll_host:a", "atoll_members:3", "atoll_ready:1", "atoll_role:keeper")
+			text, err := info(addrs[i], "process_id:"+strconv.Itoa(pids[i]), "atoll_host:a", "atoll_members:"+strconv.Itoa(len(ids)), "atoll_role:"+roles[i], ready[roles[i]])
 			if strings.Contains(text, "atoll_standby:c") {
 				third = 1
 			}
@@ -46,16 +50,14 @@ func startAtoll(c *cluster, o *options) error {
 			return err
 		}
 	}
-	c.entrances = []entrance{{"atoll/host", pids[0], dialRESP(addrs[0], okIsEnough)}, {"atoll/third", pids[third], dialRESP(addrs[third], okIsEnough)}}
-	return nil
-}
-
-// profileAddress opens a node's HTTP port only for profiling. Its log gives the port.
-func profileAddress() string {
-	if os.Getenv("ATOLL_PPROF") == "" {
-		return ""
+	enter := func(name string, i int) {
+		c.entrances = append(c.entrances, entrance{name: "atoll/" + name, pid: pids[i], ways: dialRESP(addrs[i], okIsEnough), addr: addrs[i], http: web[i]})
 	}
-	return "127.0.0.1:0"
+	enter("host", 0)
+	if enter("third", third); o.features {
+		enter("cache", 3)
+	}
+	return nil
 }
 
 func startValkey(c *cluster, o *options, threads int) error {
@@ -83,7 +85,7 @@ func startValkey(c *cluster, o *options, threads int) error {
 	if _, err := start(addrs[1], "--replicaof", host, port); err != nil {
 		return err
 	}
-	c.entrances = []entrance{{"valkey/threads=" + strconv.Itoa(threads), pid, dialRESP(addrs[0], waitInRound, waitAfterOKs)}}
+	c.entrances = []entrance{{name: "valkey/threads=" + strconv.Itoa(threads), pid: pid, ways: dialRESP(addrs[0], waitInRound, waitAfterOKs), addr: addrs[0], valkey: true}}
 	return c.await(func() error {
 		_, err := info(addrs[1], "master_link_status:up", "aof_enabled:1", "aof_rewrite_in_progress:0", "aof_rewrite_scheduled:0")
 		return err
@@ -113,7 +115,7 @@ func startEtcd(c *cluster, o *options) error {
 	return c.await(func() (err error) {
 		for i, pid := range pids {
 			if err = checkLeader(addrs[i]); err == nil {
-				c.entrances = []entrance{{"etcd", pid, []dialer{func() (client, error) { return dialEtcd(addrs[i]), nil }}}}
+				c.entrances = []entrance{{name: "etcd", pid: pid, ways: []dialer{func() (client, error) { return dialEtcd(addrs[i]), nil }}}}
 				break
 			}
 		}

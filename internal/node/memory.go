@@ -13,7 +13,7 @@ import (
 const (
 	leastHeadroom = 8 << 20
 	// leanHeadroom is for a cache with one thread, which makes little garbage.
-	leanHeadroom = 3 << 20
+	leanHeadroom = 6 << 20
 	sweepPeriod  = 2 * time.Second
 	// restPeriod without a collection means that a burst is over, and its buffers have expired.
 	restPeriod = 12 * time.Second

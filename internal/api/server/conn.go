@@ -201,11 +201,16 @@ func (c *conn) read(buf []byte, timeout time.Duration) int {
 	return n
 }
 
+const alarmGrain = time.Second
+
 // wakeBy has the connection woken at due or sooner, in case the backend never
 // answers. An earlier alarm is left to ring, so a busy connection sets few.
 func (c *conn) wakeBy(due time.Duration) {
 	if c.now < c.alarmAt && c.alarmAt <= due {
 		return
+	}
+	if due-c.now > alarmGrain { // all connections' far alarms then take one wake-up
+		due -= due % alarmGrain
 	}
 	c.alarmAt = due
 	if left := due - c.server.backend.Now(); c.alarm == nil {

@@ -22,6 +22,7 @@ type served struct {
 	floor     frontier.Frontier
 	floorTime int64
 
+	hasTraces          bool // or has had
 	keyRoom, traceRoom []byte
 }
 

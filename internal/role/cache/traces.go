@@ -52,6 +52,9 @@ func readTrace(encoded []byte) trace {
 
 // trace is valid until the next change.
 func (s *served) trace(key []byte) trace {
+	if !s.hasTraces { // a look would index what has been added, a few entries at a time
+		return trace{}
+	}
 	s.keyRoom = traceKey(s.keyRoom, key)
 	if encoded, _ := s.find(s.keyRoom); encoded != nil {
 		return readTrace(encoded)
@@ -68,6 +71,7 @@ func (s *served) addTrace(key []byte, t trace, newest bool) {
 		}
 	}
 	s.keyRoom, s.traceRoom = traceKey(s.keyRoom, key), t.append(s.traceRoom[:0])
+	s.hasTraces = true
 	s.young.add(s.keyRoom, s.traceRoom, 0, s.limit)
 	s.indexIfDue()
 }

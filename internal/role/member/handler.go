@@ -182,7 +182,7 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 // stir makes the next pass a whole one, unless a message is routine for the node's role.
 func (n *Node) stir(msg []byte) {
 	switch kind := msg[0]; {
-	case kind == wire.KindProof:
+	case kind == wire.KindProof, kind == wire.KindRoll:
 		n.role.StirKeeper()
 	case kind == wire.KindBatch, kind == wire.KindPackedBatch, len(msg) > 2 && (isRequests(msg) || isOffsite(msg)):
 		n.role.StirLeaf()

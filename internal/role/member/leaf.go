@@ -29,6 +29,7 @@ func (n *Node) stepAsLeaf(now time.Duration) (next time.Duration, ok bool) {
 	if !ok || n.route.linksChanged || n.front.Withholds() {
 		return 0, false
 	}
+	n.roll.Step(now, n.barrier.Proved())
 	next = min(next, n.front.Step(now, n.sentTo, n.hopeless.Load()), n.stepClerk(now), n.stepWishes(now))
 	return n.stepLinks(now, min(next, n.desk.Flush(now))), true
 }

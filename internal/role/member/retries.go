@@ -91,6 +91,14 @@ type present struct{ member }
 
 func (n present) Send(peer string, class link.Class, msg []byte) { n.links.Send(peer, class, msg) }
 
+// Neighbours are those that a call is passed on to. A leaf's hubs have it from each other.
+func (n present) Neighbours() []string {
+	if n.view.Self.Leaf && n.duty == nil {
+		return nil
+	}
+	return n.mesh.Neighbours()
+}
+
 // A node with no whole copy would host from nothing, and so know of no fence. Such a
 // host runs only plain sets, and the only old ones that it can have are other nodes'.
 func (n present) Heeds(records frontier.Frontier) bool {

@@ -68,7 +68,7 @@ One site and its load on each, 24 ms and 2% loss between them, with no limit on 
 | Split in halves | 3.9 s | 42; 8; 6; 62 | The wait for a real split |
 | Heal | 12.8 s | 77; 9; 3; 105 | `camp` and `mill`, each with over 3 cores stolen, were told that their links were full. `camp` saved 10 to 20% for 30 s |
 | The host's crash | 13.4 s | | `camp` still |
-| The host's site leaves | 11.0 s | 38; 9; 3; 31 | Not traced. Four sites never waited over 6.1 s in the whole run |
+| The host's site leaves | 11.0 s | 38; 9; 3; 31 | The epoch opened after 2.6 s. A backlog of 75,000 writes then drained slowly, at a host that had little to spare. Four sites never waited over 6.1 s in the whole run |
 | It returns | 4.3 s | 46; 8; 2; 56 | |
 | 60,000 writes a second | 12.6 s | 67; 13; 2; 61 | About 56,000 were saved |
 | 100,000; 150,000 | 14.5; 14.9 s | 56; 13; 2; 63 | About 52,000 were saved. Four sites got all of theirs, and the others 10 to 50% |

@@ -151,3 +151,17 @@ func TestASideElectsAsSoonAsItsSplitIsReal(t *testing.T) {
 		b.Do("{do: link, name: radio, up: true}")
 	})
 }
+
+// A view shows a break almost a second late. To count the split from then would hold reads, and so compare-and-sets, beyond the opening.
+func TestReadsReturnWithTheHostOfACutOffSide(t *testing.T) {
+	onSeeds(t, hqAndCamp(6, 6, 20), light(), func(b bench) {
+		b.runIn()
+		b.Do("{do: link, name: radio, up: false}")
+		m := b.Machine("camp-2")
+		b.RunUntil(3*time.Second, func() bool { return m.follows.Host == "camp-0" })
+		if !b.RunUntil(150*ms, m.Fresh) { // two proofs
+			b.t.Error("camp-2 has a host, and still holds its reads")
+		}
+		b.Do("{do: link, name: radio, up: true}")
+	})
+}

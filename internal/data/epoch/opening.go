@@ -26,6 +26,8 @@ type Opening struct {
 	Continues Epoch
 	// Earlier is how far below this one the number of its run's first epoch is; see Run.
 	Earlier uint64
+	// WaitedOut says that the host has heard nothing of the last one's side for so long that the split is real.
+	WaitedOut bool
 }
 
 // Partial describes a run of epochs whose hosts had no whole copy. They know
@@ -125,13 +127,13 @@ func (o *Opening) Append(b []byte) []byte {
 	b = o.Start.Append(wire.AppendBytes(o.Epoch.Append(b), o.Standby))
 	b = o.HostLacks.Append(o.Partial.Append(wire.AppendList(b, o.Parents, Parent.append)))
 	b = o.Continues.Append(wire.AppendList(wire.AppendList(b, o.Rivals, Epoch.Append), o.Dropped, Dropped.Append))
-	return wire.AppendUint(b, o.Earlier)
+	return wire.AppendBool(wire.AppendUint(b, o.Earlier), o.WaitedOut)
 }
 
 // ReadOpening reads what Opening.Append wrote.
 func ReadOpening(r *wire.Reader) *Opening {
 	o := &Opening{Read(r), r.Text(), frontier.ReadDot(r), wire.ReadList(r, readParent), ReadPartial(r), frontier.Read(r),
-		wire.ReadList(r, Read), wire.ReadList(r, ReadDropped), Read(r), r.Uint()}
+		wire.ReadList(r, Read), wire.ReadList(r, ReadDropped), Read(r), r.Uint(), r.Bool()}
 	if o.Earlier > o.Epoch.Number || o.Start.Seq == 0 || o.Start.Seq > math.MaxInt64 {
 		r.Fail()
 	}

@@ -279,7 +279,7 @@ func (e *Elector) membersDue(now time.Duration) time.Duration {
 }
 
 func (e *Elector) open(now time.Duration) {
-	o := &epoch.Opening{Epoch: e.call.epoch, Standby: e.standby.ID}
+	o := &epoch.Opening{Epoch: e.call.epoch, Standby: e.standby.ID, WaitedOut: e.waitedOutSplit(now)}
 	// Hosts and standbys first: they hold most, which keeps the list of holders short.
 	reports := slices.SortedFunc(maps.Values(e.call.reports), func(a, b report) int {
 		if a.role != b.role {

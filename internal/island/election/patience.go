@@ -184,11 +184,25 @@ func (e *Elector) splitDue(now time.Duration) time.Duration {
 	if !enough {
 		return now
 	}
+	return min(e.splitRealAt(missedAt, wokeAt), e.giveUpAt())
+}
+
+// splitRealAt is when a break can no longer prove to be short, if the view has lacked its other side since missedAt.
+func (e *Elector) splitRealAt(missedAt, wokeAt time.Duration) time.Duration {
 	due := missedAt + lossWait
 	// Proofs end with the break, so they date it better than the view does. Held writes have only 2.5 s.
 	// But they also end with the host, and links may have worked for longer.
 	if e.provedAt > max(missedAt-lossLag, wokeAt) {
 		due = min(due, max(max(e.provedAt, e.view.BrokeAt)+splitWait, missedAt+view.SweptAfter))
 	}
-	return min(due, e.giveUpAt())
+	return due
+}
+
+// waitedOutSplit reports whether this side has had no sign of its host or its standby for as long as a short break can hide.
+func (e *Elector) waitedOutSplit(now time.Duration) bool {
+	o := e.following
+	if o.Epoch.None() || e.view.Member(o.Epoch.Host) != nil || e.view.Member(o.Standby) != nil || e.view.Searching(now) {
+		return false
+	}
+	return now >= e.splitRealAt(max(e.leaderLeftAt, e.wokeAt), e.wokeAt)
 }

@@ -55,6 +55,16 @@ func (s *absences) split(now time.Duration, id string) bool {
 	return a.split || now-max(a.leftAt, s.countFrom) >= splitAfter
 }
 
+// settle puts the absent nodes that had left by a time across a real split.
+func (s *absences) settle(leftBy time.Duration) {
+	for id, a := range s.byNode {
+		if !a.back && a.leftAt <= leftBy {
+			a.split = true
+			s.byNode[id] = a
+		}
+	}
+}
+
 // missed reports whether a node is out of the view, and not yet across a real split.
 func (s *absences) missed(now time.Duration, id string) bool {
 	return !s.byNode[id].back && !s.split(now, id)

@@ -251,10 +251,28 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	if b.absent.view.Member(last.Epoch.Host) == nil {
 		missingSince = max(b.absent.lastLeft, b.absent.countFrom)
 	}
-	b.review(now, missingSince)
+	if b.review(now, missingSince); o.WaitedOut {
+		b.acceptSplit(now)
+	}
 	b.doubts.follow(o, last)
 	b.SetView(now, b.absent.view, leaders)
 	b.Add(now, b.early)
+}
+
+// acceptSplit takes a new host's word that the split from the last one is real. That host has timed it from the break,
+// which a view shows almost a second late. The node must have missed the same break, and for long enough itself.
+func (b *Barrier) acceptSplit(now time.Duration) {
+	leftBy := now - view.SweptAfter
+	if b.absent.countFrom > leftBy || now-max(b.knownAt, b.absent.view.BrokeAt) < splitAfter {
+		return
+	}
+	b.absent.settle(leftBy)
+	for i, m := range b.missing {
+		if m.at <= leftBy {
+			b.missing[i].at = min(m.at, now-splitAfter)
+		}
+	}
+	b.review(now, now)
 }
 
 // fetchedAfter dates the unnamed records that this island's holders bring to an opening. While sides meet, they may have

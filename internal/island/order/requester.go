@@ -212,7 +212,8 @@ func (q *Requester) Follow(o *epoch.Opening) {
 	if o.Partial != nil {
 		q.current.noResults = refusal.NoKeeper
 	}
-	q.sender = sender{round: 1}
+	// The path changes with the host, but busy nodes stay as slow. A backlog that was sent as if they were not would end uncertain.
+	q.sender = sender{round: 1, answerTime: max(q.answerTime-smoothed(q.roundTrip), 0), window: sendWindow{rate: q.window.rate}}
 }
 
 // takeBack removes the calls that the series' epoch never ordered.
@@ -252,6 +253,7 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 }
 
 func (q *Requester) step(now time.Duration, route Route) (next time.Duration) {
+	q.pulse.step(now)
 	q.Credit.Fill(now)
 	defer q.Credit.Save()
 	defer q.allot(now, route.RoundTrip)

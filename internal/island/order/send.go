@@ -35,6 +35,7 @@ const (
 type sender struct {
 	roundTrip  time.Duration
 	answerTime smoothed
+	pulse      pulse
 	round      uint64 // rises with each question and receipt; only this one's receipt counts
 	unsent     uint64 // the number of the next request to send
 	askAt      time.Duration
@@ -112,7 +113,7 @@ func (q *Requester) patience() time.Duration { return 2*time.Duration(q.answerTi
 // onTheirWay is the calls that no answer has passed. Earlier ones that are still open wait at the host for a key's state.
 func (s *series) onTheirWay() []*call { return s.calls[max(s.taken+1, s.first)-s.first:] }
 
-// unheard reports that answers are overdue, so the host may be out of reach.
+// unheard reports that the feed has stopped or answers are overdue, so the host may be out of reach.
 // A request held back then can go to the next host, while one that was sent may end uncertain.
 func (q *Requester) unheard(now time.Duration) bool {
 	calls := q.current.onTheirWay()
@@ -123,6 +124,8 @@ func (q *Requester) unheard(now time.Duration) bool {
 	first, since := calls[0], calls[0].sentAt
 	if first.coming != nil || first.sentAt-first.cameAt > leastPatience {
 		since = max(since, min(q.provedAt+2*confirmEvery, since+stateWait))
+	} else if q.pulse.stopped(now) && now-q.provedAt > leastSilence {
+		return true
 	}
 	return now-since >= q.patience()
 }

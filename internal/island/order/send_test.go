@@ -178,3 +178,33 @@ func TestWritesGoAtFullSpeedAfterAStall(t *testing.T) {
 		}
 	}
 }
+
+// What is sent into a break ends uncertain. On a long path, answers are overdue only much later.
+func TestAKeeperStopsSendingWhenABusyFeedStops(t *testing.T) {
+	for gap, stops := range map[time.Duration]bool{5 * time.Millisecond: true, 300 * time.Millisecond: false} {
+		f := newOffice(t, 1)
+		q, sent, route := f.requester, 0, Route{Confirmed: true, RoundTrip: time.Second}
+		q.SendUp = func(_ time.Duration, msg []byte) {
+			u, _ := readBundle(wire.NewReader(msg[1:]))
+			sent += len(u.requests)
+		}
+		writeAfter := func(d time.Duration) {
+			f.now += d
+			q.Submit(f.now, &Request{Ops: []record.Op{set("k", "v")}, Deadline: f.now + time.Minute})
+			q.Step(f.now, route)
+		}
+		for range 2 * pulseMemory / gap {
+			q.Fed()
+			f.now += gap
+			q.Step(f.now, route)
+		}
+		writeAfter(gap)
+		if writeAfter(500 * time.Millisecond); (sent == 1) != stops {
+			t.Errorf("with a batch every %v, %d of 2 writes were sent", gap, sent)
+		}
+		q.Fed()
+		if writeAfter(gap); sent != 3 {
+			t.Errorf("with a batch every %v, %d of 3 writes were sent once the feed was back", gap, sent)
+		}
+	}
+}

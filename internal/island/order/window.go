@@ -23,10 +23,13 @@ func (w *sendWindow) answer(now time.Duration, c *call) {
 	w.rate = float64(w.answered-c.tally.answered) / max(now-c.sentAt, time.Millisecond).Seconds()
 }
 
-// windowIsFull limits nothing while answers come in half the time that it allows them. That is long, since relays that
-// are busy with a merge make answers slow at any load, and a smaller window would then only save fewer writes.
+// windowIsFull limits nothing while answers come in half the time that it allows them. That leaves a write time for a change of host.
+// It allows more in a merge, whose busy relays make answers slow at any load, so that a smaller window would only save fewer writes.
 func (q *Requester) windowIsFull(next *call) bool {
-	calls, span := q.current.onTheirWay(), next.wholeLife()*2/3
+	calls, span := q.current.onTheirWay(), next.wholeLife()/2
+	if q.coming != nil {
+		span = next.wholeLife() * 2 / 3
+	}
 	if len(calls) == 0 || time.Duration(q.answerTime) < span/2 {
 		return false
 	}

@@ -27,6 +27,7 @@ func (n *Node) warnOfLongTurn() {
 
 // accepted comes before b is synced, so a warning leaves before b is shown.
 func (n *Node) accepted(b record.Batch) {
+	n.requester.Fed()
 	if b.Range.Len() >= longBatch {
 		n.warnOfLongTurn()
 	}

@@ -21,6 +21,7 @@ import (
 	"atoll/cmd/atoll/settings"
 	"atoll/internal/api/server"
 	"atoll/internal/data/secret"
+	"atoll/internal/data/timers"
 	"atoll/internal/mesh/link"
 	"atoll/internal/node"
 	"atoll/internal/role/cache"
@@ -106,6 +107,9 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	// Lets a keeper serve with no other node, from about 3 s after a break. Off, since its writes are then on one disk only.
 	// Turn it on where a node travels by itself, as in a truck. See journal/decisions/an-island-of-one.md.
 	flags.BoolVar(&f.node.Solo, "solo", false, "when this keeper is alone, go on as an island of one; its writes are then on one disk until it meets another node")
+	// At 200ms or less, a side that is cut off saves writes after 0.7 s, not 2.5. Not the default, since a longer path that nobody has
+	// used yet can then give wrong answers. Set it where no link can be a satellite. See journal/decisions/a-split-that-apps-hardly-notice.md.
+	flags.DurationVar(&f.node.LongestTrip, "longest-trip", time.Duration(timers.Satellite), "the longest round trip that any link may have; at 200ms or less, a site that is cut off writes again sooner. The longest setting of any node counts")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log: text or json")
 	// Lets a drill give one node a wrong clock; it has no gain to measure. Off, since it falsifies the time. Turn it on
@@ -243,6 +247,8 @@ func (f *serveFlags) check() error {
 		return errors.New("--max-store-mib must be from 0 to 1048576")
 	case f.node.Timeout < 100*time.Millisecond || f.node.Timeout > time.Minute:
 		return errors.New("--timeout must be from 100ms to 1m")
+	case f.node.LongestTrip < time.Millisecond || timers.Trip(f.node.LongestTrip) > timers.Satellite:
+		return fmt.Errorf("--longest-trip must be from 1ms to %v, which allows for a satellite", timers.Satellite)
 	case f.logFormat != "text" && f.logFormat != "json":
 		return errors.New("--log-format must be text or json")
 	case f.node.HistoryAge != 0 && f.node.HistoryAge < time.Second:

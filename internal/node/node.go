@@ -16,6 +16,7 @@ import (
 	"atoll/internal/api/web"
 	"atoll/internal/data/record"
 	"atoll/internal/data/secret"
+	"atoll/internal/data/timers"
 	"atoll/internal/role/cache"
 	"atoll/internal/role/member"
 	"atoll/internal/storage/disk"
@@ -46,6 +47,7 @@ type Config struct {
 	MaxConnections int
 	HistoryAge     time.Duration
 	Solo           bool
+	LongestTrip    time.Duration // 0 for the default
 
 	HTTP  string // empty for none
 	Pprof bool
@@ -178,7 +180,7 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 	m, _ := measure(cfg, machineMemory()) // the disk is tried again in a moment
 	l.node, err = member.New(
 		member.Config{ID: cfg.ID, CopyOf: cfg.CopyOf, Site: cfg.Site, RAM: cfg.RAM, Capacity: m.Capacity(), Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, ChosenSecret: cfg.ChosenSecret,
-			HistoryAge: cfg.HistoryAge, Solo: cfg.Solo, Addresses: l.addresses, Seeds: l.seeds},
+			HistoryAge: cfg.HistoryAge, Solo: cfg.Solo, LongestTrip: timers.Trip(cfg.LongestTrip), Addresses: l.addresses, Seeds: l.seeds},
 		member.Env{FS: cfg.FS, Runner: l, Pacer: &l.pacer, Send: l.udp.send, Rand: &l.rand, Wall: wallClock(cfg.ClockOffsetFile), Boot: bootID(), Log: cfg.Log, Scripts: server.NewScripts()},
 		bootTime())
 	if err == nil {

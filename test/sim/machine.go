@@ -13,6 +13,7 @@ import (
 	"atoll/internal/api/server"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/level"
+	"atoll/internal/data/timers"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 	"atoll/internal/role/member"
@@ -44,17 +45,18 @@ type Machine struct {
 	w     *World
 	index int
 
-	joinsLate bool          // see firstOfSite
-	copyOf    string        // the node that its disk was made for, if it is another
-	release   level.Release // that it next starts; this one if it is zero
-	Disk      *memfs.FS
-	oldDisk   *memfs.FS
-	lostDisks []lostDisk
-	wentSolo  bool
-	damaged   bool
-	hungUntil time.Duration // disk jobs wait for this
-	filesLag  time.Duration // how much longer it takes to write a file than to add to a log
-	bulkLag   time.Duration // added to each job on a parcel, as when that gives way to live work
+	joinsLate   bool          // see firstOfSite
+	copyOf      string        // the node that its disk was made for, if it is another
+	release     level.Release // that it next starts; this one if it is zero
+	Disk        *memfs.FS
+	oldDisk     *memfs.FS
+	lostDisks   []lostDisk
+	wentSolo    bool
+	longestTrip timers.Trip // in place of the scenario's
+	damaged     bool
+	hungUntil   time.Duration // disk jobs wait for this
+	filesLag    time.Duration // how much longer it takes to write a file than to add to a log
+	bulkLag     time.Duration // added to each job on a parcel, as when that gives way to live work
 
 	lag time.Duration // added to its packets to and from other sites
 
@@ -184,7 +186,7 @@ func (m *Machine) boot() {
 	m.process = p
 	node, err := member.New(member.Config{
 		ID: m.ID, CopyOf: m.copyOf, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
-		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Solo: m.spec.Solo, Release: cmp.Or(m.release, m.w.Release), FreesEagerly: m.w.FreesEagerly,
+		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Solo: m.spec.Solo, LongestTrip: cmp.Or(m.longestTrip, timers.Trip(m.w.scenario.LongestTrip)), Release: cmp.Or(m.release, m.w.Release), FreesEagerly: m.w.FreesEagerly,
 	}, member.Env{
 		FS: m.Disk, Runner: runner{m, p}, Pacer: jobPacer{p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Scripts: server.NewScripts(), Log: slog.New(logHandler{m}), Heard: m.noteMessage,
 		Send: func(to netip.AddrPort, packet []byte) {

@@ -96,7 +96,7 @@ type Config struct {
 //   - Only a node that its own view elects calls or opens an epoch.
 //   - An opening seals each epoch that has its host or standby in the caller's view.
 //     So two hosts save writes at once only if a break or a freeze has parted them.
-//   - A side that lacks the standby opens no epoch before the split is real; see patience.go.
+//   - A side that lacks the standby opens no epoch before the split is real; see patience.go, and short_paths.go for the exception.
 //   - The right to continue an origin exists once; see origin.go.
 type Elector struct {
 	Config

@@ -113,9 +113,15 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 	if e.call == nil || held {
 		return next
 	}
-	if until := max(e.leadersDue(epoch.Epoch{}), e.membersDue(now), e.splitDue(now), e.leafDue(), e.soloDue()); now < until {
+	splitDue := e.splitDue(now)
+	early := now < splitDue && e.mayOpenEarly(now)
+	if early {
+		splitDue = now
+	}
+	if until := max(e.leadersDue(epoch.Epoch{}), e.membersDue(now), splitDue, e.leafDue(), e.soloDue()); now < until {
 		return min(until, next)
 	}
+	e.openedEarly = early
 	e.open(now)
 	return next
 }

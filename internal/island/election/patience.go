@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/epoch"
+	"atoll/internal/data/timers"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/health"
 	"atoll/internal/mesh/view"
@@ -15,38 +16,28 @@ import (
 // The wait is counted from the last time that the side was served, so that a flapping path cannot renew it.
 
 const (
-	// splitWait is how long after a break the other nodes are given up. It leaves time
-	// to hear from a satellite that came up just before the split was real.
-	splitWait = fresh.MaxAge + 450*time.Millisecond
-	// lossWait is enough from the view's loss, which comes a link's timeout after the break.
-	lossWait = fresh.MaxAge + 200*time.Millisecond
-	// A view shows a break within lossLag, unless its links are long or strained.
-	lossLag = 1300 * time.Millisecond
-	// waitLimit ends that wait sooner if links were slow to drop, or have flapped.
-	waitLimit = 3300 * time.Millisecond
-	// searchLimit is for a search that has found a path. It leaves time for an election within the promised 5 s.
-	searchLimit = 4300 * time.Millisecond
-	// leastWait is what the loss of a host or standby earns, however long writes have waited.
-	leastWait = 700 * time.Millisecond
 	// Once a lost path is back, views join in rejoinTrips round trips. Writes that were on their way are answered resendTrips later.
 	rejoinTrips, resendTrips = 2, 3
 	// Others can open an epoch after a freeze of longFreeze, but only if they have been unserved for MaxAge.
-	longFreeze = leastWait + 200*time.Millisecond
+	longFreeze = timers.LeastWait + 200*time.Millisecond
 )
 
 // patience is what a node knows of how long its side has been without a host.
 type patience struct {
-	servedAt     time.Duration // when writes last got through, or the node last had no side
-	leaderLeftAt time.Duration
-	leafUntil    time.Duration // LeafWait after the node was last a leaf
-	wokeAt       time.Duration // from a freeze in which others may have opened an epoch
-	overslept    bool          // it has not been served since, and its standby may have slept too
+	servedAt      time.Duration // when writes last got through, or the node last had no side
+	leaderLeftAt  time.Duration
+	earlierLossAt time.Duration // the one before that, or 0
+	leafUntil     time.Duration // LeafWait after the node was last a leaf
+	wokeAt        time.Duration // from a freeze in which others may have opened an epoch
+	overslept     bool          // it has not been served since, and its standby may have slept too
 	// The last series of long freezes, each of which came before service could be back.
 	frozenFrom, frozenUntil time.Duration
 
 	serial     uint64        // of the last proof
 	provedAt   time.Duration // when that came
 	hostlessAt time.Duration // when the side last had no open epoch
+
+	openedEarly bool // the last epoch that this node opened; see short_paths.go
 }
 
 // Proved takes the latest proof that has come. A meeting that brings one serves writes too, since a link outlives short breaks and
@@ -106,6 +97,9 @@ func (e *Elector) noteLosses(now time.Duration, next *view.View) {
 		e.leafUntil = now + fresh.LeafWait
 	}
 	if slices.ContainsFunc(e.notices, func(p posted) bool { return next.Member(p.by.ID) == nil }) {
+		if now-e.leaderLeftAt > timers.LossLag {
+			e.earlierLossAt = e.leaderLeftAt
+		}
 		e.leaderLeftAt = now
 	}
 }
@@ -116,9 +110,9 @@ func (e *Elector) parting() bool { return e.view.Parting && !e.overslept }
 // giveUpAt is when this side has been without a host for as long as it may.
 func (e *Elector) giveUpAt() time.Duration {
 	if e.parting() { // the search for another path starts at the last loss
-		return slices.Max(append([]time.Duration{e.leaderLeftAt}, e.view.Left...)) + leastWait
+		return slices.Max(append([]time.Duration{e.leaderLeftAt}, e.view.Left...)) + timers.LeastWait
 	}
-	return max(e.servedAt+waitLimit, e.leaderLeftAt+leastWait)
+	return max(e.servedAt+timers.WaitLimit, e.leaderLeftAt+timers.LeastWait)
 }
 
 // searching reports whether this side waits for a search. A path too long for the promised
@@ -127,7 +121,7 @@ func (e *Elector) searching(now time.Duration) bool {
 	if !e.view.Searching(now) {
 		return false
 	}
-	limit := max(searchLimit-2*e.view.Tree(e.ID).Radius(), e.view.SlowJoin)
+	limit := max(timers.SearchLimit-2*e.view.Tree(e.ID).Radius(), e.view.SlowJoin)
 	return now < e.giveUpAt() || now < e.servedAt+limit && !e.parting()
 }
 
@@ -189,11 +183,11 @@ func (e *Elector) splitDue(now time.Duration) time.Duration {
 
 // splitRealAt is when a break can no longer prove to be short, if the view has lacked its other side since missedAt.
 func (e *Elector) splitRealAt(missedAt, wokeAt time.Duration) time.Duration {
-	due := missedAt + lossWait
+	due := missedAt + timers.LossWait
 	// Proofs end with the break, so they date it better than the view does. Held writes have only 2.5 s.
 	// But they also end with the host, and links may have worked for longer.
-	if e.provedAt > max(missedAt-lossLag, wokeAt) {
-		due = min(due, max(max(e.provedAt, e.view.BrokeAt)+splitWait, missedAt+view.SweptAfter))
+	if e.provedAt > max(missedAt-timers.LossLag, wokeAt) {
+		due = min(due, max(max(e.provedAt, e.view.BrokeAt)+e.view.LongestTrip.SplitWait(), missedAt+timers.SweptAfter))
 	}
 	return due
 }

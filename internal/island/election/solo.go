@@ -3,6 +3,7 @@ package election
 import (
 	"time"
 
+	"atoll/internal/data/timers"
 	"atoll/internal/mesh/view"
 )
 
@@ -28,5 +29,5 @@ func (e *Elector) soloDue() time.Duration {
 	if e.standby.ID != e.ID {
 		return 0
 	}
-	return max(e.aloneFrom, e.wokeAt) + lossWait
+	return max(e.aloneFrom, e.wokeAt) + timers.LossWait
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/timers"
 	"atoll/internal/mesh/view"
 )
 
@@ -37,7 +38,7 @@ func secondLatest(times []time.Duration) (at time.Duration, ok bool) {
 
 // waitedOut is the roster of this node's side, if that side's split is real, and else 0.
 func (e *Elector) waitedOut(now time.Duration) uint64 {
-	if at, ok := secondLatest(e.missedSince(e.wokeAt)); ok && now >= max(at, e.servedAt)+lossWait {
+	if at, ok := secondLatest(e.missedSince(e.wokeAt)); ok && now >= max(at, e.servedAt)+timers.LossWait {
 		return roster(e.view)
 	}
 	return 0

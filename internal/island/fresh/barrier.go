@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/timers"
 	"atoll/internal/mesh/view"
 )
 
@@ -262,7 +263,7 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 // acceptSplit takes a new host's word that the split from the last one is real. That host has timed it from the break,
 // which a view shows almost a second late. The node must have missed the same break, and for long enough itself.
 func (b *Barrier) acceptSplit(now time.Duration) {
-	leftBy := now - view.SweptAfter
+	leftBy := now - timers.SweptAfter
 	if b.absent.countFrom > leftBy || now-max(b.knownAt, b.absent.view.BrokeAt) < splitAfter {
 		return
 	}

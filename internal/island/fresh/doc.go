@@ -19,11 +19,13 @@ package fresh
 import (
 	"math"
 	"time"
+
+	"atoll/internal/data/timers"
 )
 
 const (
 	// MaxAge is the promise: no read is staler than this.
-	MaxAge = 2 * time.Second
+	MaxAge = timers.MaxAge
 	// driftMargin covers boot clocks that run up to 1% apart.
 	driftMargin = 70 * time.Millisecond
 

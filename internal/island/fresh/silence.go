@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/timers"
 	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
@@ -18,8 +19,7 @@ import (
 // Leaves with no other node save nothing until their split is real, so their silence holds up no proof.
 
 const (
-	// leastElection is the least time, besides a link's round trip, from a break to a write on its far side.
-	leastElection = 500 * time.Millisecond
+	leastElection = timers.LeastElection
 	listenEvery   = 50 * time.Millisecond
 	// wordLasts is how long an ask speaks for the nodes below its sender.
 	wordLasts = askEvery + leastElection

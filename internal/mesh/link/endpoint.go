@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"atoll/internal/data/level"
+	"atoll/internal/data/timers"
 )
 
 const (
@@ -78,6 +79,7 @@ type Endpoint struct {
 	reachedAt   time.Duration // see ReachedAt
 	thinChanges uint64        // see ThinChanges
 
+	longestTrip timers.Trip
 	started     bool
 	lag         peak                    // how late this node's steps have been
 	lateAt      [manyLate]time.Duration // see noteLate
@@ -98,18 +100,19 @@ type Endpoint struct {
 func New(cfg Config) *Endpoint {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	e := &Endpoint{
-		cfg:        cfg,
-		terms:      terms{release: cmp.Or(cfg.Release, level.This)},
-		keyring:    newKeyring(cfg.Secret, cfg.OldSecret),
-		namer:      newCredential([]byte(cfg.Mesh)),
-		byPeer:     map[string]*link{},
-		byIndex:    map[uint32]*link{},
-		lastAt:     map[string]lastPath{},
-		sequelWith: map[string]*sequel{},
-		sequelAt:   map[uint32]*sequel{},
-		slowDials:  map[netip.AddrPort]slowDial{},
-		probes:     map[uint64]probe{},
-		phase:      time.Duration(cfg.Rand.Uint64() % uint64(tick)),
+		longestTrip: timers.Satellite,
+		cfg:         cfg,
+		terms:       terms{release: cmp.Or(cfg.Release, level.This)},
+		keyring:     newKeyring(cfg.Secret, cfg.OldSecret),
+		namer:       newCredential([]byte(cfg.Mesh)),
+		byPeer:      map[string]*link{},
+		byIndex:     map[uint32]*link{},
+		lastAt:      map[string]lastPath{},
+		sequelWith:  map[string]*sequel{},
+		sequelAt:    map[uint32]*sequel{},
+		slowDials:   map[netip.AddrPort]slowDial{},
+		probes:      map[uint64]probe{},
+		phase:       time.Duration(cfg.Rand.Uint64() % uint64(tick)),
 	}
 	e.self = identity{e.nameOf(cfg.ID), cfg.Boot}
 	return e
@@ -231,6 +234,9 @@ func (e *Endpoint) SetFar(peer string, far bool) {
 		l.watch.far = far
 	}
 }
+
+// SetLongestTrip says how long a path that has never answered may be. Until then it may be a satellite.
+func (e *Endpoint) SetLongestTrip(t timers.Trip) { e.longestTrip = t }
 
 // SetMinor says that a link matters little while it is idle, so that it beats slowly.
 func (e *Endpoint) SetMinor(peer string, minor bool) {

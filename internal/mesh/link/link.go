@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"atoll/internal/data/level"
+	"atoll/internal/data/timers"
 )
 
 // A Class is one ordered, reliable stream of messages on a link.
@@ -34,8 +35,8 @@ const (
 	MaxQueued = 256 << 20
 	// MaxPacket fits a 1280-byte MTU with IPv6 and UDP headers.
 	MaxPacket = 1280 - 40 - 8
-	// LongestTrip is the round trip, with its jitter, that is allowed for on a path that has never answered.
-	LongestTrip = 880 * time.Millisecond
+	// LongestTrip is the round trip, with its jitter, for which a handshake allows in any mesh.
+	LongestTrip = time.Duration(timers.Satellite) * 11 / 10
 )
 
 // The causes given to Handler.Refused.

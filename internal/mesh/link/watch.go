@@ -3,6 +3,8 @@ package link
 import (
 	"math"
 	"time"
+
+	"atoll/internal/data/timers"
 )
 
 // Failure detection. Each end sends something at every beat. When its packets
@@ -18,10 +20,6 @@ const (
 	searchWidth = 40
 	// failOverRounds must go unanswered before the current path is left.
 	failOverRounds = 8
-	// swapTimeout outlasts a 200 ms gap between transports, with time to try the new one.
-	swapTimeout = 550 * time.Millisecond
-	// Between sites the new one may be a satellite. The peer searches too, so one way of it is enough.
-	farTimeout = fastBeat + 210*time.Millisecond + LongestTrip/2
 	// falseDrop is the accepted chance that a burst of loss swallows a whole search.
 	falseDrop = 1e-12
 	// A silence that the link survived lengthens its timeout for scareMemory.
@@ -96,13 +94,13 @@ func (l *link) answerTime() time.Duration { return l.rtt.smooth + 2*l.rtt.spread
 // timeout is the silence after which the link drops.
 func (l *link) timeout(now time.Duration) time.Duration {
 	t := l.busyBeat()*9/8 + 2*l.rtt.spread + l.searchSpan() + l.answerTime()
-	switch {
+	switch farTimeout := l.e.longestTrip.FarTimeout(); {
 	case l.watch.spares():
 		t = max(t, farTimeout+slowBeat-fastBeat)
 	case t < farTimeout && l.watch.far && l.paths.best((*path).mayBeLong) != nil:
 		t = farTimeout
-	case t < swapTimeout && (l.watch.far || l.paths.best(func(p *path) bool { return p.answeredAt > 0 }) != nil):
-		t = swapTimeout
+	case t < timers.SwapTimeout && (l.watch.far || l.paths.best(func(p *path) bool { return p.answeredAt > 0 }) != nil):
+		t = timers.SwapTimeout
 	}
 	return min(max(t, l.watch.scare*3/2), 2*t) + l.grace(now)
 }

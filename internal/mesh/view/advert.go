@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"atoll/internal/data/timers"
 	"atoll/internal/data/wire"
 )
 
@@ -66,13 +67,14 @@ type Advert struct {
 	Pinned bool // as a cache, so it takes no place among its site's keepers
 	Bid    Bid
 
-	folder    folder
-	age       Age           // when this run started
-	searching bool          // see search.go
-	slowJoin  time.Duration // see View
-	failures  byte          // counts the links that it has lost and not closed on purpose
-	silence   time.Duration // since any of those last worked, up to maxSilence
-	verdict   verdict       // on the last host that it has given up
+	folder      folder
+	age         Age           // when this run started
+	searching   bool          // see search.go
+	slowJoin    time.Duration // see View
+	failures    byte          // counts the links that it has lost and not closed on purpose
+	silence     time.Duration // since any of those last worked, up to maxSilence
+	longestTrip timers.Trip   // see trip.go
+	verdict     verdict       // on the last host that it has given up
 
 	// PartsFrom is the node to which it has given up a flapping path, or empty; see parting.go.
 	PartsFrom string
@@ -140,7 +142,7 @@ func (a *Advert) urgentAfter(old *Advert) bool {
 		return !a.Leaf || a.folder != old.folder
 	}
 	if a.Standing != old.Standing && !a.Cache || a.DiskOK != old.DiskOK || a.Cache != old.Cache || a.searching && !old.searching ||
-		a.Health != old.Health || a.Bid != old.Bid || a.folder != old.folder || a.slowJoin > old.slowJoin || a.PartsFrom != old.PartsFrom ||
+		a.Health != old.Health || a.Bid != old.Bid || a.folder != old.folder || a.slowJoin > old.slowJoin || a.longestTrip > old.longestTrip || a.PartsFrom != old.PartsFrom ||
 		a.verdict != old.verdict && a.verdict.id != "" || !bytes.Equal(a.Notice, old.Notice) {
 		return true
 	}
@@ -156,7 +158,7 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendUint(b, a.RAM)
 	b = append(b, byte(a.Standing))
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache), a.Leaf)
-	b = append(wire.AppendBool(b, a.searching), a.failures, byte(a.silence/silenceUnit), byte(a.slowJoin/time.Second))
+	b = append(wire.AppendBool(b, a.searching), a.failures, byte(a.silence/silenceUnit), byte(a.slowJoin/time.Second), byte((a.longestTrip+tripUnit-1)/tripUnit))
 	b = wire.AppendBytes(b, a.PartsFrom)
 	b = wire.AppendBool(append(b, byte(a.Health), byte(a.Bid)), a.Pinned)
 	b = a.folder.append(wire.AppendInt(wire.AppendInt(b, a.ClockError), a.HistoryAge.Milliseconds()))
@@ -181,7 +183,7 @@ func decodeAdvert(data []byte, held *Advert) (*Advert, error) {
 	a.Site, a.RAM, a.Standing, a.DiskOK, a.Cache = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool(), r.Bool()
 	a.Leaf, a.searching, a.failures = r.Bool(), r.Bool(), r.Byte()
 	a.silence, a.slowJoin = time.Duration(r.Byte())*silenceUnit, time.Duration(r.Byte())*time.Second
-	a.PartsFrom = r.Text()
+	a.longestTrip, a.PartsFrom = timers.Trip(r.Byte())*tripUnit, r.Text()
 	a.Health, a.Bid, a.Pinned = Health(r.Byte()), Bid(r.Byte()), r.Bool()
 	a.ClockError, a.HistoryAge, a.folder = r.Int(), time.Duration(r.Int())*time.Millisecond, readFolder(r)
 	a.age = readAge(r)

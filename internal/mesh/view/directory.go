@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"atoll/internal/data/timers"
 	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
 )
@@ -29,16 +30,17 @@ type node struct {
 	folders   []folder // sorted by ID
 	strikes   uint64   // see stock.Bystander
 
-	member    bool
-	notSolo   bool // as it last left the view
-	lastAge   lastAge
-	strayedAt time.Duration // when its advert arrived, or it left the view
-	unsent    bool          // its advert is news to the neighbours
-	unseat    bool          // its advert has unseated another boot's
-	from      *neighbour    // who sent that news; nil if no one did
-	offered   bool          // it is in flood.offers
-	held      bool          // it is in the held news
-	asked     request
+	member      bool
+	notSolo     bool        // as it last left the view
+	longestTrip timers.Trip // of its last advert in the view
+	lastAge     lastAge
+	strayedAt   time.Duration // when its advert arrived, or it left the view
+	unsent      bool          // its advert is news to the neighbours
+	unseat      bool          // its advert has unseated another boot's
+	from        *neighbour    // who sent that news; nil if no one did
+	offered     bool          // it is in flood.offers
+	held        bool          // it is in the held news
+	asked       request
 
 	neighbour *neighbour // nil without a live link
 	hub       bool       // in the last plan

@@ -204,6 +204,7 @@ func (m *Mesh) recompute(now time.Duration) {
 		v.graph = m.view.graph
 	}
 	m.noteAbsences(now, v)
+	m.noteTrip(v)
 	m.noteSearch(now, v)
 	if m.view = v; routes {
 		m.flood.repairAt = min(m.flood.repairAt, now+m.repairDelay())

@@ -18,6 +18,7 @@ import (
 	"net/netip"
 	"time"
 
+	"atoll/internal/data/timers"
 	"atoll/internal/mesh/link"
 )
 
@@ -30,6 +31,7 @@ type Transport interface {
 	Peer(id string) (link.Info, bool)
 	SetAddresses(peer string, addrs []netip.AddrPort)
 	SetFar(peer string, far bool)
+	SetLongestTrip(t timers.Trip)
 	SetMinor(peer string, minor bool)
 	SetPatient(peer string, patient bool)
 	Doubt(now time.Duration, peer string)
@@ -41,16 +43,17 @@ type Transport interface {
 
 // Config is all that a Mesh needs from outside.
 type Config struct {
-	ID, Site  string
-	RAM       uint64
-	Pinned    bool             // see Advert
-	Boot      uint64           // the same as the Transport's
-	Addresses []netip.AddrPort // where peers can dial this node; it learns more from them
-	Seeds     []netip.AddrPort
-	Peers     []byte // from SavePeers in an earlier boot, or nil
-	Links     Transport
-	Rand      *rand.Rand
-	Log       *slog.Logger
+	ID, Site    string
+	RAM         uint64
+	Pinned      bool             // see Advert
+	LongestTrip timers.Trip      // 0 for the default
+	Boot        uint64           // the same as the Transport's
+	Addresses   []netip.AddrPort // where peers can dial this node; it learns more from them
+	Seeds       []netip.AddrPort
+	Peers       []byte // from SavePeers in an earlier boot, or nil
+	Links       Transport
+	Rand        *rand.Rand
+	Log         *slog.Logger
 }
 
 const (
@@ -66,6 +69,8 @@ type Mesh struct {
 	rand  *rand.Rand
 	log   *slog.Logger
 	err   error
+
+	setTrip timers.Trip // see trip.go
 
 	directory
 	self       *node
@@ -128,6 +133,8 @@ func New(cfg Config, now time.Duration) (*Mesh, error) {
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}
+	m.setTrip = cmp.Or(cfg.LongestTrip, timers.Satellite)
+	m.own.next.longestTrip = m.setTrip
 	m.homing.wokeAt = longAgo
 	m.homing.begin(now)
 	m.self = m.node(cfg.ID)
@@ -264,6 +271,7 @@ func (m *Mesh) chores(now time.Duration) {
 			m.own.changed()
 		}
 		nb.node.noteWay(info.Longest)
+		m.measureTrip(now, nb, roundTrip(info))
 		m.compareDirectories(nb)
 		m.release(now, nb)
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/timers"
 	"atoll/internal/mesh/link"
 )
 
@@ -22,6 +23,7 @@ type recorder struct {
 func (*recorder) Dial(time.Duration, string, []netip.AddrPort)                   {}
 func (*recorder) Close(time.Duration, string)                                    {}
 func (*recorder) SetAddresses(string, []netip.AddrPort)                          {}
+func (*recorder) SetLongestTrip(timers.Trip)                                     {}
 func (*recorder) SetFar(string, bool)                                            {}
 func (r *recorder) SetPatient(string, bool)                                      {}
 func (r *recorder) SetMinor(string, bool)                                        {}

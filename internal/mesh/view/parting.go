@@ -3,6 +3,8 @@ package view
 import (
 	"slices"
 	"time"
+
+	"atoll/internal/data/timers"
 )
 
 // A path can be too broken to serve a side, and yet never be down for long enough to make a real split.
@@ -20,7 +22,7 @@ const (
 	starvedAfter = 2800 * time.Millisecond
 	// A short path leaves that much longer, less its round trip, to come back before there is a second host.
 	lastChance  = 500 * time.Millisecond
-	realSilence = 2 * time.Second
+	realSilence = timers.MaxAge
 	// A side that is unserved for long has another trouble, such as a thin link, unless breaks fill one part in breakShare.
 	breakShare = 3
 	// A node's last service can show this much later than the break that ended it.

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"atoll/internal/data/timers"
 )
 
 // A sweep dials a list of absent nodes in turn, for ever.
@@ -31,10 +33,8 @@ const (
 )
 
 const (
-	// sweepPeriod is the time in which every absent node is dialled, unless they are very many.
+	// sweepPeriod is the time in which every absent node is dialled, unless they are very many. After a loss the sweeps hurry, within their rates.
 	sweepPeriod = 1500 * time.Millisecond
-	// SweptAfter is how long after a loss that has been done at least once. The sweeps hurry until then, within their rates.
-	SweptAfter = 1300 * time.Millisecond
 	// A leaf with a host makes the dials of so long together, since each wake-up costs it more than a packet.
 	leafBatch = 150 * time.Millisecond
 	// Most breaks are short, so a peer is dialled often for this long after its link fails.
@@ -224,8 +224,8 @@ func (m *Mesh) probe(now time.Duration) {
 			continue
 		}
 		period := s.period
-		if period == sweepPeriod && now-p.lostAt < SweptAfter {
-			period = SweptAfter * 9 / 10
+		if period == sweepPeriod && now-p.lostAt < timers.SweptAfter {
+			period = timers.SweptAfter * 9 / 10
 		}
 		if s.at == never {
 			// A random start keeps a site's nodes from all dialling the same one.

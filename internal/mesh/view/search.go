@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/timers"
 	"atoll/internal/mesh/link"
 )
 
@@ -14,9 +15,6 @@ import (
 //
 // Both sides search, from the first sign of silence, so a path is found sooner than by the usual probes.
 const (
-	// searchLength is how long a search lasts with no answer from the other side:
-	// time for one way of the longest path, a wave that is lost, and the flood.
-	searchLength = link.LongestTrip/2 + 2*searchGap
 	// contactLength is how long after its start handshakes and greetings prolong a search.
 	contactLength = 4500 * time.Millisecond
 	// A lost peer's probe is the first sign of a long path. It may work only one way, so it counts only
@@ -28,8 +26,7 @@ const (
 	slowestPath = 2 * time.Second
 	// A join over a quickPath needs no more than the usual time.
 	quickPath = link.LongestTrip * 3 / 4
-	// searchGap is the time between a search's waves of dials.
-	searchGap = 80 * time.Millisecond
+	searchGap = timers.SearchGap
 	// firstSought is how many more nodes of a quiet site the first wave dials. Each wave doubles that.
 	firstSought = 2
 	// An island has wavePackets for each wave's dials to sites that have never had a link to the dialler's, however many sites it has.
@@ -92,12 +89,12 @@ func (m *Mesh) beginSearch(now time.Duration, lost *neighbour) {
 		m.log.Info("searching for another path", "lost", lost.node.id)
 	}
 	s.beganAt = now
-	s.until = max(s.until, now+max(searchLength, m.self.site.longest*5/4+2*searchGap))
+	s.until = max(s.until, now+max(m.view.LongestTrip.Search(), m.self.site.longest*5/4+2*searchGap))
 }
 
 // searchAfter starts a search, unless the crash of one peer explains a lost link.
 func (m *Mesh) searchAfter(now time.Duration, lost *neighbour) {
-	second := now-m.search.lostAt < searchLength
+	second := now-m.search.lostAt < m.view.LongestTrip.Search()
 	m.search.lostAt = now
 	switch {
 	case lost.sought: // that was seen to when it fell quiet
@@ -136,7 +133,7 @@ func (m *Mesh) stepSearch(now time.Duration) {
 		next.searching, next.slowJoin = searching, slowJoin
 		m.own.changedUrgently()
 	}
-	if s.hadQuiet || m.view.searchers > 0 && now < s.beganAt+searchLength {
+	if s.hadQuiet || m.view.searchers > 0 && now < s.beganAt+m.view.LongestTrip.Search() {
 		if now >= s.waveAt {
 			m.searchWave(now)
 		}
@@ -175,7 +172,7 @@ func (m *Mesh) seeks(s *site) bool {
 // searchWave dials the gateways that have been out of reach, and more members of each site that has fallen quiet.
 func (m *Mesh) searchWave(now time.Duration) {
 	m.search.waveAt = now + searchGap
-	if m.view.searchers > 0 && now < m.search.beganAt+searchLength {
+	if m.view.searchers > 0 && now < m.search.beganAt+m.view.LongestTrip.Search() {
 		m.dialGateways(now)
 	}
 	var done []*site
@@ -226,7 +223,7 @@ func (m *Mesh) dialGateways(now time.Duration) {
 func (m *Mesh) Probed(now time.Duration, from netip.AddrPort) {
 	s, lostAt := &m.search, m.probes.lostAt
 	// A later probe is not from a path that came up in time. Over one that works one way, it would only prolong the wait.
-	sentBy := max(lostAt+SweptAfter, max(s.brokeAt, s.workedAt)+realSilence+2*searchGap)
+	sentBy := max(lostAt+timers.SweptAfter, max(s.brokeAt, s.workedAt)+realSilence+2*searchGap)
 	if m.flaps.Host != "" || s.probedAt > lostAt || now > sentBy+link.LongestTrip/2 {
 		return
 	}

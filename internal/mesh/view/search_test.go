@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"atoll/internal/data/timers"
 )
 
 func (n *network) searching() bool {
@@ -46,7 +48,7 @@ func TestASearchRunsBeforeAnyViewSplitsAndEndsSoonAfter(t *testing.T) {
 		}
 	}
 	n.split(func(h *host) bool { return h.site == 0 })
-	if last := n.searchTime(4 * time.Second); last < searchLength || last > 950*ms {
+	if last := n.searchTime(4 * time.Second); last < timers.Satellite.Search() || last > 950*ms {
 		t.Errorf("the search ended after %v", last)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"atoll/internal/data/timers"
 )
 
 // A View is the island as one node sees it: the connected component of the
@@ -23,6 +25,8 @@ type View struct {
 	Unmet, UnmetAbove int
 	// BrokeAt is the last time that any link worked which a member has since lost. It dates a break.
 	BrokeAt time.Duration
+	// LongestTrip is the greatest that any node which this process has seen is set to, or has measured.
+	LongestTrip timers.Trip
 	// SlowJoin is how long a join takes over a very long path that a member's search has found, or 0.
 	SlowJoin time.Duration
 	// Parting says that a member has given up a flapping path, and no other leads to the nodes beyond it. They will not be back soon.

@@ -49,10 +49,10 @@ func (n *Node) trails(now time.Duration) bool {
 }
 
 // mayOrder reports whether a host has what its first write must build on. If the holders have left, it waits out a short break
-// too, unless its side has parted from the others and so made the split real.
+// too, unless its side has parted from the others and so made the split real, or has opened early.
 func (n *Node) mayOrder() bool {
 	held := n.replica.Held()
-	return n.lease.Met() || len(n.barrier.Owed(held)) == 0 && (n.barrier.Following().Partial != nil || n.view.Parting || !n.barrier.Unwaived(held))
+	return n.lease.Met() || len(n.barrier.Owed(held)) == 0 && (n.barrier.Following().Partial != nil || n.view.Parting || n.elector.OpenedEarly() || !n.barrier.Unwaived(held))
 }
 
 // allOwe reports that no keeper has had all that a host must have, for longer than a gap takes to fill. That is a

@@ -22,6 +22,7 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/data/secret"
 	"atoll/internal/data/status"
+	"atoll/internal/data/timers"
 	"atoll/internal/data/users"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/credit"
@@ -57,6 +58,7 @@ type Config struct {
 	Capacity         int64         // the largest store that a start may load; 0 for any
 	CheckpointBytes  int64         // 0 for the default
 	CacheBytes       int           // of served states that a cache remembers; 0 for the default
+	LongestTrip      timers.Trip   // 0 for the default
 	Solo             bool          // see election/solo.go
 	FreesEagerly     bool          // see reclaim.Reclaimer.Eager
 	Release          level.Release // level.This if it is zero
@@ -220,7 +222,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 			return n.mesh.Accepts(now, peer, addr, rtt)
 		}})
 	n.mesh, err = view.New(view.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Boot: n.boot, Addresses: cfg.Addresses,
-		Pinned: cfg.Role == cache.RoleCache, Seeds: cfg.Seeds, Peers: n.meta.peers, Links: n.links, Rand: n.rand, Log: env.Log}, now)
+		LongestTrip: cfg.LongestTrip, Pinned: cfg.Role == cache.RoleCache, Seeds: cfg.Seeds, Peers: n.meta.peers, Links: n.links, Rand: n.rand, Log: env.Log}, now)
 	if err != nil {
 		return nil, err
 	}

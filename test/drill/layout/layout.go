@@ -121,8 +121,12 @@ func (l *Layout) Script(chosen []int, found bool) string {
 		for _, seed := range seeds(ranked, specs[i].Site, i) {
 			addrs = append(addrs, l.address(Host(nodes[seed]), seed, meshPort))
 		}
-		// As a variable, which an earlier release ignores.
-		fmt.Fprintf(&script, "env ATOLL_BEACONS=false ATOLL_SOLO=%t %s >>%s 2>&1 &\n", specs[i].Solo, quote(l.Binary, "serve", "--dir", n.Dir, "--id", n.ID, "--site", n.Site,
+		// As variables, which an earlier release ignores.
+		variables := fmt.Sprintf("ATOLL_BEACONS=false ATOLL_SOLO=%t", specs[i].Solo)
+		if trip := l.Scenario.LongestTrip; trip != 0 {
+			variables += " ATOLL_LONGEST_TRIP=" + trip.String()
+		}
+		fmt.Fprintf(&script, "env %s %s >>%s 2>&1 &\n", variables, quote(l.Binary, "serve", "--dir", n.Dir, "--id", n.ID, "--site", n.Site,
 			"--ram-gib", strconv.Itoa(n.RAMGiB), "--role", l.Role, "--listen", l.address(l.Bind, i, meshPort),
 			"--advertise", l.address(Host(n), i, meshPort), "--seed", strings.Join(addrs, ","),
 			"--resp", l.address(l.Bind, i, respPort), "--http", l.address(l.Bind, i, httpPort),

@@ -114,6 +114,9 @@ func (m *Mesh) launchLocked(node int) error {
 	if m.specs[node].Solo {
 		cmd.Args = append(cmd.Args, "--solo")
 	}
+	if trip := m.scenario.LongestTrip; trip != 0 {
+		cmd.Args = append(cmd.Args, "--longest-trip", trip.String())
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := m.launcher.start(cmd, m.turn(node)); err != nil {
 		return fmt.Errorf("start %s: %w", n.ID, err)

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"atoll/internal/data/timers"
 	"atoll/scenarios"
 )
 
@@ -71,10 +72,11 @@ func Parse(data []byte) (*Scenario, error) {
 }
 
 func (s *Scenario) read(v value) {
-	o := v.object("a scenario").only("name", "seed", "duration", "sites", "links", "load", "events")
+	o := v.object("a scenario").only("name", "seed", "duration", "longest_trip", "sites", "links", "load", "events")
 	s.Name = fieldOr(o, "name", "unnamed", value.text)
 	s.Seed = fieldOr(o, "seed", 0, readSeed)
 	s.Duration = fieldOr(o, "duration", time.Minute, readSpan)
+	s.LongestTrip = fieldOr(o, "longest_trip", 0, readTrip)
 	for _, item := range o.required("sites").list(1, maxNodes) {
 		s.addSite(item)
 	}
@@ -98,7 +100,10 @@ func readList(v value) []value {
 	return v.list(0, maxList)
 }
 
-func readSpan(v value) time.Duration  { return v.duration(time.Millisecond, maxTime) }
+func readSpan(v value) time.Duration { return v.duration(time.Millisecond, maxTime) }
+func readTrip(v value) time.Duration {
+	return v.duration(time.Millisecond, time.Duration(timers.Satellite))
+}
 func readDelay(v value) time.Duration { return v.duration(0, time.Minute) }
 func readShare(v value) float64       { return v.number(0, 1) }
 func readBurst(v value) float64       { return v.number(1, 10000) }

@@ -11,13 +11,14 @@ import (
 
 // Scenario is one whole file. Treat it as immutable once it is parsed.
 type Scenario struct {
-	Name     string
-	Seed     uint64
-	Duration time.Duration
-	Sites    []Site
-	Links    []Link
-	Load     LoadSpec
-	Events   []Event // sorted by At; equal times keep the file's order
+	Name        string
+	Seed        uint64
+	Duration    time.Duration
+	LongestTrip time.Duration // every node's setting, or 0
+	Sites       []Site
+	Links       []Link
+	Load        LoadSpec
+	Events      []Event // sorted by At; equal times keep the file's order
 }
 
 // Site is a group of nodes on one shared LAN.

@@ -12,6 +12,9 @@ import (
 func (s *Scenario) YAML() []byte {
 	var b bytes.Buffer
 	fmt.Fprintf(&b, "name: %s\nseed: %d\nduration: %s\n", format(s.Name), s.Seed, format(s.Duration))
+	if s.LongestTrip != 0 {
+		fmt.Fprintf(&b, "longest_trip: %s\n", format(s.LongestTrip))
+	}
 	writeList(&b, "", "sites", s.Sites, func(site Site) fields {
 		return fields{}.add("name", site.Name).add("nodes", site.Nodes).add("ram_gib", site.RAMGiB).
 			add("lan", fields{}.addMedium(site.LAN)).addIf(site.Solo, "solo", true)

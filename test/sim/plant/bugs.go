@@ -20,7 +20,7 @@ var bugs = []bug{
 	{"skip-the-seal", "island/election/elector.go",
 		"p.role, p.marks = e.role, e.Node.Seal()", "p.role, p.marks = e.role, nil"},
 	{"open-without-reports", "island/election/lead.go",
-		"until := max(e.leadersDue(epoch.Epoch{}), e.membersDue(now), e.splitDue(now), e.leafDue(), e.soloDue()); now < until", "until := e.splitDue(now); now < until"},
+		"until := max(e.leadersDue(epoch.Epoch{}), e.membersDue(now), splitDue, e.leafDue(), e.soloDue()); now < until", "until := splitDue; now < until"},
 	{"order-before-catching-up", "role/member/step.go",
 		"d.Step(now, caughtUp)", "d.Step(now, caughtUp || true)"},
 	{"reuse-an-origin", "island/election/origin.go",

@@ -73,4 +73,6 @@ A write of a real split must still win. So a keeper's disk lists the keepers in 
 
 **Cost.** A keeper saves `meta` when another leaves its view. After a start it keeps its log's last 4 MiB until the first proof. A host that needs its copy gets that up to a grace later. A confirmed `SET` loses to later increments if its side crashes before it has saved word of the split.
 
-**Left.** The rule of merges still holds if the returning keepers first open an epoch of their own, or if the other host has restarted too. So it does if they have over 4 MiB that the host lacks, or a checkpoint has taken those batches out of the logs.
+**If the others have restarted too,** the best of the crashed keepers is the host, and there is nobody to offer the batches to. But it waits for the others' records before it orders anything. So it makes the restores itself, for its last batches that a keeper with records of its own lacks, and gives no proof until they are saved (`TestWhatOnlyCrashedKeepersHadSavedUndoesNoLaterWriteAfterAllRestart`).
+
+**Left.** The rule of merges still holds if the returning keepers first open an epoch of their own, or if the other host has restarted too and is the host again. So it does if they have over 4 MiB that the host lacks, or a checkpoint has taken those batches out of the logs.

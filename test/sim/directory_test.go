@@ -369,3 +369,32 @@ func TestASnapshotFromJustBeforeTheLastContactAnswersForNobody(t *testing.T) {
 		})
 	}
 }
+
+// The snapshot lacks a write that its node has confirmed. See journal/decisions/wrong-answers-that-are-left.md.
+func TestOpenASnapshotFromJustBeforeAStopGoesUnnoticed(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(b bench, m *Machine){
+		"in the last second": func(b bench, m *Machine) { b.Kill(m, true) },
+		"in the last minute of a power cut": func(b bench, m *Machine) {
+			b.Run(10 * time.Second)
+			all := slices.DeleteFunc(slices.Clone(b.machines), func(m *Machine) bool { return !m.Running() })
+			b.killAll(all...)
+			b.startAll(scenario.DiskKept, slices.DeleteFunc(all, func(other *Machine) bool { return other == m })...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			unjudged(t, pairAndThree, idle(), func(b bench) {
+				b.refound(3)
+				m := b.Machine("b-0")
+				m.oldDisk = m.Disk.Clone()
+				b.set(m.ID, "k", "v")
+				stop(b, m)
+				b.Start(m, scenario.DiskOld)
+				b.Run(10 * time.Second)
+				question, _ := retry.Question([]byte("x"), true)
+				s := b.answerTo(b.send("a-1", question))
+				b.expectFailure(s.Fate == order.Saved && s.Results[0].Verdict() == record.NotSaved, "the outcome is %+v", s.Outcome)
+			})
+		})
+	}
+}

@@ -120,27 +120,33 @@ func TestWhatTheLeadersCrashedWithUndoesNoLaterWrite(t *testing.T) {
 	}
 }
 
-// All the keepers that have the write have shown it, and crash before it is confirmed.
+// countOnAfterACrashWithASet has all the keepers with a write show it, and crash before it is confirmed. The others then count on its key.
+func (b bench) countOnAfterACrashWithASet(keepers ...string) (crashed []*Machine) {
+	b.Run(6 * time.Second)
+	b.set("a-0", "n", "40")
+	b.Run(time.Second)
+	b.Do("{do: split, sides: [[" + strings.Join(keepers, ", ") + "], [rest]]}")
+	set := b.send("a-0", record.Op{Key: []byte("n"), Value: []byte("100"), Cond: record.IfEqual, Match: []byte("40")})
+	if b.Run(60 * ms); set.Epoch != "" || fmt.Sprint(b.values(b.Machine("a-1"), "n")) != "[100]" {
+		b.t.Fatalf("the write is %+v", set.Outcome)
+	}
+	for _, node := range keepers {
+		b.Kill(b.Machine(node), true)
+		crashed = append(crashed, b.Machine(node))
+	}
+	b.Do("{do: heal}")
+	b.Run(4 * time.Second)
+	b.save("b-1", addOne)
+	b.Run(time.Second)
+	return crashed
+}
+
 func TestWhatOnlyCrashedKeepersHadSavedUndoesNoLaterWrite(t *testing.T) {
 	for _, order := range [][]string{{"a-0", "a-1"}, {"a-1", "a-0"}, {"a-2", "a-1", "a-0"}} {
 		for _, gap := range []time.Duration{0, 4 * time.Second} {
 			t.Run(fmt.Sprint(order, gap), func(t *testing.T) {
 				onSeeds(t, calmSites, idle(), func(b bench) {
-					b.Run(6 * time.Second)
-					b.set("a-0", "n", "40")
-					b.Run(time.Second)
-					b.Do("{do: split, sides: [[" + strings.Join(order, ", ") + "], [rest]]}")
-					set := b.send("a-0", record.Op{Key: []byte("n"), Value: []byte("100"), Cond: record.IfEqual, Match: []byte("40")})
-					if b.Run(60 * ms); set.Epoch != "" || fmt.Sprint(b.values(b.Machine("a-1"), "n")) != "[100]" {
-						b.t.Fatalf("the write is %+v", set.Outcome)
-					}
-					for _, node := range order {
-						b.Kill(b.Machine(node), true)
-					}
-					b.Do("{do: heal}")
-					b.Run(4 * time.Second)
-					b.save("b-1", addOne)
-					b.Run(time.Second)
+					b.countOnAfterACrashWithASet(order...)
 					for _, node := range order {
 						b.Start(b.Machine(node), scenario.DiskKept)
 						b.allServeOnly("n", "41", gap)
@@ -227,6 +233,39 @@ func TestOpenATailThatAnotherIslandHasTakenOverUndoesALaterWrite(t *testing.T) {
 		b.Run(8 * time.Second)
 		got := fmt.Sprint(b.values(b.Machine("a-2"), "n"))
 		if b.expectFailure(got == "[100 41]", "the value and its conflicts are %s", got); got != "[100 41]" && got != "[41]" {
+			b.t.Errorf("they are %s", got)
+		}
+	})
+}
+
+// The best of the crashed keepers is then the host, and finds the count among what it has to fetch.
+func TestWhatOnlyCrashedKeepersHadSavedUndoesNoLaterWriteAfterAllRestart(t *testing.T) {
+	for _, crashed := range [][]string{{"a-0", "a-1"}, {"a-0", "a-1", "a-2"}} {
+		t.Run(fmt.Sprint(crashed), func(t *testing.T) {
+			onSeeds(t, calmSites, idle(), func(b bench) {
+				b.countOnAfterACrashWithASet(crashed...)
+				b.killAll(slices.DeleteFunc(slices.Clone(b.machines), func(m *Machine) bool { return !m.Running() })...)
+				b.startAll(scenario.DiskKept, b.machines...)
+				b.allServeOnly("n", "41", 6*time.Second)
+				b.save("a-0", addOne)
+				b.awaitValues("n", "42", "100")
+			})
+		})
+	}
+}
+
+// They open an epoch of their own, and so offer the write to no host that has gone on.
+func TestOpenKeepersThatStartBeforeTheirLinkUndoALaterWrite(t *testing.T) {
+	t.Parallel()
+	unjudged(t, calmSites, idle(), func(b bench) {
+		crashed := b.countOnAfterACrashWithASet("a-0", "a-1", "a-2")
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.startAll(scenario.DiskKept, crashed...)
+		b.Run(6 * time.Second)
+		b.Do("{do: heal}")
+		b.Run(10 * time.Second)
+		got := fmt.Sprint(b.values(b.Machine("b-1"), "n"))
+		if b.expectFailure(got == "[100 41]", "the value and its conflicts are %s", got); got != "[100 41]" && got != "[41 100]" {
 			b.t.Errorf("they are %s", got)
 		}
 	})

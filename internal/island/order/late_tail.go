@@ -21,6 +21,9 @@ func (h *Host) isLate(now time.Duration, b record.Batch) bool {
 	return !h.concurrent(now).HasRange(b.Range)
 }
 
+// Outlast takes the last batches of the host's own log, if it has crashed with them and its island may have gone on. Call it before the first Step.
+func (h *Host) Outlast(batches []record.Batch) { h.lateTails = batches }
+
 // outlastTails proposes the restores that the late tails call for.
 func (h *Host) outlastTails(now time.Duration) {
 	if len(h.lateTails) == 0 {
@@ -33,6 +36,7 @@ func (h *Host) outlastTails(now time.Duration) {
 	}
 	h.lateTails = nil
 	if b, ok := h.finish(); ok {
+		h.restores = h.restores.Add(b.Range)
 		h.propose(now, b)
 	}
 }

@@ -56,6 +56,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 		h.Gone = n.gone
 		h.Forgone, n.meeting = n.forgone, meeting{known: o.Inherited().Union(o.Own())}
 		h.Held, h.Served = n.replica.Held, &n.popped
+		h.Outlast(n.unsharedLastWrites(o))
 		h.Roll, h.Scout, h.Torn, n.duty = n.roll, n.scout, n.torn, h
 	case o.Standby:
 		n.duty = order.NewStandby(o, n.links, n.replica)

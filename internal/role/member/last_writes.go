@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
@@ -43,8 +44,29 @@ func (c company) equal(other company) bool {
 // wentOn reports whether an island is that company, and has been running without this node.
 func (c company) wentOn(v *view.View, hostID string) bool {
 	host := v.Member(hostID)
-	return host != nil && host != v.Self && host.Standing >= view.Lapsed && slices.Contains(c.keepers, hostID) &&
-		!slices.ContainsFunc(c.parted, func(id string) bool { return v.Member(id) != nil })
+	return host != nil && host != v.Self && host.Standing >= view.Lapsed && slices.Contains(c.keepers, hostID) && !c.meetsParted(v)
+}
+
+func (c company) meetsParted(v *view.View) bool {
+	return slices.ContainsFunc(c.parted, func(id string) bool { return v.Member(id) != nil })
+}
+
+// unsharedLastWrites is for a node that hosts its first epoch since it started. It gives the batches that some keeper
+// of its company lacks, if that has records of its own: it has then gone on without them, and restarted since.
+func (n *Node) unsharedLastWrites(o *epoch.Opening) (batches []record.Batch) {
+	c := n.meta.company
+	if n.lastWrites.batches == nil || c.meetsParted(n.view) {
+		return nil
+	}
+	var lacked frontier.Frontier
+	for _, p := range o.Parents {
+		for _, holder := range p.Holders {
+			if slices.Contains(c.keepers, holder.Node) && len(holder.Position.Intersect(o.HostLacks)) > 0 {
+				lacked = lacked.Union(n.replica.Held().Minus(holder.Position).Minus(c.metAt))
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(n.lastWrites.batches), func(b record.Batch) bool { return !lacked.HasRange(b.Range) })
 }
 
 // hasLostCompany reports whether a keeper has just left the view. Writes that are confirmed from now on may be those of a split.

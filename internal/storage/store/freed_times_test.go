@@ -135,3 +135,19 @@ func TestNoVersionFallsOnAForgottenNodeWhileItCatchesUp(t *testing.T) {
 		t.Errorf("it ends with %q, and the host has %q", versions, host.freeing.Versions(keys))
 	}
 }
+
+// This is an expected failure; see docs/known-issues.md.
+func TestOpenAForgottenNodesNewKeyLosesToTheDeletesOfOthers(t *testing.T) {
+	host, forgotten := newTwin(1), newTwin(2)
+	host.freeing.LimitFreedList(0)
+	for i := range 1000 {
+		forgotten.write(record.Op{Key: fmt.Append(nil, "own:", i), Value: []byte("v")}, 1000)
+	}
+	host.freeMany(10_000, 2000)
+	host.fetch(t, forgotten)
+	if shown, losers := host.freeing.Stats().Keys, host.freeing.OrphanCount(); losers == 0 || shown+losers != 1000 {
+		t.Errorf("%d keys have a value, and %d are in the history", shown, losers)
+	} else {
+		t.Logf("expected failure: %d are in the history", losers)
+	}
+}

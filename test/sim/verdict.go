@@ -85,14 +85,16 @@ func (w *World) Finish() (check.Result, error) {
 	// The dumps take time. A floor that rises meanwhile changes the versions of missing keys, on one node after another.
 	// Such a reading is judged without what the floor changes, and another is judged whole.
 	var straddling [][]check.Dump
-	for {
+	for lastTry := w.now + mergeLimit; ; {
 		floors := w.floors()
 		whole, floorless := w.dumps(since)
 		w.record.Dumps = whole
-		if slices.Equal(floors, w.floors()) || len(straddling) == 2 {
+		if slices.Equal(floors, w.floors()) || w.now >= lastTry {
 			break
 		}
-		straddling = append(straddling, floorless)
+		if straddling = append(straddling, floorless); len(straddling) > 1 { // freeing takes a dozen rounds
+			since = w.now
+		}
 		w.RunUntil(mergeLimit, agreed)
 	}
 	if i := slices.IndexFunc(w.machines, func(m *Machine) bool { return m.Running() && m.Node.Store() != nil }); i >= 0 {

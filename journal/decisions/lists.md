@@ -47,3 +47,5 @@ Six workers on three nodes took 2,864 jobs through six faults. Seven were lost, 
 | Every blocked pop under an ID | Not built. Its note keeps the job for 11 minutes, so 150 jobs of 1 KiB a second would fill the island's room for IDs. An app can still ask for it. |
 | A move to a hidden list, and a second write once the reply is sent | Not built. It would also survive the node's crash, at over twice the cost of every job. |
 | The host remembers each connection's last job, and the node asks for it and puts it back | Chosen. It costs no write unless there is a doubt, and lasts until the host's process ends. The node asks each new host, until the mesh has been whole for a minute. |
+
+At first the client got the `UNCERTAIN`, and a `TRYAGAIN` if its time ran out in an election. An idle Celery worker then ended in every split, since it polls each second and takes any error reply for fatal. A pop that is undone has taken nothing, so it now goes on waiting. The price is that the loss which is left, when the host is gone too, shows only in the node's log.

@@ -19,6 +19,7 @@ type blockedPop struct {
 	popper
 	waiter collection.Waiter
 	until  time.Duration
+	host   string // at its last try, if there was one
 	// filled has the keys that may have a member for it, by the notices and by its last try.
 	filled  map[string]bool
 	restsTo time.Duration // it makes no try of its own accord before this
@@ -46,6 +47,7 @@ func (c *conn) joinLine(k *call, ops []record.Op) {
 	if clear(b.filled); b.timeout != 0 {
 		b.waiter.For = max(b.until-c.now, time.Millisecond)
 	}
+	b.host = c.server.backend.Status().Host
 	ops = ops[bit(ops[0].Kind == record.Guard):]
 	for i := range b.pop.keys {
 		ops[i].Value = b.waiter.Append(ops[i].Value)
@@ -95,16 +97,22 @@ func (c *conn) awaitMembers() {
 	c.awaitChange(b.pop.keys, b.until, math.MaxInt64)
 }
 
-// waitOutRefusal takes back a TRYAGAIN, unless the node is alone. The client gets it if its time runs out before a try is saved.
+// waitOutRefusal takes back a TRYAGAIN, unless the node is alone, and an UNCERTAIN if the node will undo that pop.
+// Most workers end at any error. The Go client can change nodes, so it gets a refusal that lasts until its time is up.
 func (c *conn) waitOutRefusal(k *call) {
-	reply := c.out.Buf[c.attempt.start:]
-	if !bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || c.begun != 0 || c.server.backend.Hopeless() || !c.holdsToken() {
+	b, reply := c.blockedPop, c.out.Buf[c.attempt.start:]
+	undoes := bytes.HasPrefix(reply, []byte("-UNCERTAIN")) && k.isInDoubt() && b.form != movedItem && c.ceiling == 0
+	if !undoes && !bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || c.begun != 0 || c.server.backend.Hopeless() || !c.holdsToken() {
 		return
 	}
-	c.awaitMembers()
-	c.blocking.refusal, k.refusal = string(bytes.TrimSpace(reply[1:])), ""
-	c.out.Buf, c.blockedPop.restsTo = c.out.Buf[:c.attempt.start], c.now+lagRetry
-	c.blocking.changed = true
+	if undoes {
+		c.undoPop()
+	}
+	if c.awaitMembers(); c.ceiling != 0 {
+		c.blocking.refusal = string(bytes.TrimSpace(reply[1:]))
+	}
+	c.out.Buf, k.refusal = c.out.Buf[:c.attempt.start], ""
+	b.restsTo, c.blocking.changed = c.now+lagRetry, true
 }
 
 // hear takes a notice. A pop that another node has run leaves nothing to try for, as a rule.
@@ -136,22 +144,25 @@ func (c *conn) nextPopTry() time.Duration {
 // leaveLine follows the reply, or the end of the connection.
 func (c *conn) leaveLine(k *call) {
 	b := c.blockedPop
-	c.blockedPop = nil
 	switch c.server.popLines.leave(&b.popper); {
 	case k.cmd == waitingCommand && c.now >= b.until:
 		c.timedOutAt = c.now
 	case k.isInDoubt() && b.form != movedItem:
-		c.popID = 0 // so that the host keeps what this one was given
-		go c.server.takeBack(b)
+		c.undoPop()
 	case !c.attempt.served && b.waiter.Again: // or the host would keep members for it
-		c.server.tellLeft(b, func(order.Outcome) {})
+		c.server.send(b.leaving(), func(order.Outcome) {})
 	}
+	c.blockedPop = nil
 }
 
-// tellLeft takes a client out of the host's lines.
-func (s *Server) tellLeft(b *blockedPop, done func(order.Outcome)) {
+// leaving takes a client out of the host's lines.
+func (b *blockedPop) leaving() record.Op {
 	q, w := b.query, b.waiter
 	q.Keys, q.Limit, w.Leaves = [][]byte{[]byte(b.popper.keys[0].key)}, 0, true
-	op := record.Op{Kind: record.Select, Key: q.Keys[0], Value: w.Append(q.Append(nil)), Cond: record.Derived}
+	return record.Op{Kind: record.Select, Key: q.Keys[0], Value: w.Append(q.Append(nil)), Cond: record.Derived}
+}
+
+// send runs an op of the node's own.
+func (s *Server) send(op record.Op, done func(order.Outcome)) {
 	s.backend.Write(&order.Request{Ops: []record.Op{op}, Deadline: s.backend.Now() + s.hold, Done: done})
 }

@@ -59,7 +59,7 @@ func (c *conn) info(args [][]byte) {
 	section("Server", "redis_version", redisVersion, "redis_mode", "standalone", "server_name", "atoll",
 		"atoll_version", s.cfg.Version, "process_id", os.Getpid(), "uptime_in_seconds", int64((c.now - s.started).Seconds()))
 	section("Clients", "connected_clients", s.connections(), "blocked_clients", s.blockedClients.Load(), "maxclients", s.cfg.MaxConnections)
-	section("Memory", "used_memory", stats.Bytes)
+	section("Memory", "used_memory", stats.Bytes, "maxmemory_policy", "noeviction")
 	section("Persistence", "loading", 0)
 	reads, writes := s.meter.Counts(meter.Read).Outcomes, s.meter.Counts(meter.Write).Outcomes
 	section("Stats", "total_connections_received", s.connectionsEver(), "total_commands_processed", sum(reads[:])+sum(writes[:]),

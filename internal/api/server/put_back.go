@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -64,9 +65,17 @@ func (s *Server) putBack(t record.Type, key []byte, members []collection.Member)
 	}
 }
 
+// undoPop is for a try in doubt. Later ones have another ID, so that the host keeps what that one was given.
+func (c *conn) undoPop() {
+	b := c.blockedPop
+	go c.server.takeBack(b.leaving(), b.query.Type, b.host)
+	c.popID = rand.Uint64()
+	b.waiter.ID = c.popID
+}
+
 // takeBack asks what a pop in doubt has taken, until that can no longer be on its way, and again under each new host.
 // The one that knows may be in another island, so it goes on until the mesh has been whole for a while.
-func (s *Server) takeBack(b *blockedPop) {
+func (s *Server) takeBack(question record.Op, t record.Type, host string) {
 	began, answeredIn := s.backend.Now(), ""
 	for wholeSince := began; !s.poller.closed.Load(); time.Sleep(secondTry) {
 		now, mesh := s.backend.Now(), s.backend.Status()
@@ -74,19 +83,24 @@ func (s *Server) takeBack(b *blockedPop) {
 			wholeSince = now
 		}
 		if now > wholeSince+takeBackFor || now > began+order.ServedKept*time.Millisecond {
+			if host != "" {
+				s.cfg.Log.Warn("a blocked pop may have taken an item that no client got, and its host is gone", "key", excerpt(question.Key), "host", host)
+			}
 			return
 		} else if mesh.Epoch == answeredIn {
 			continue
 		}
 		done := make(chan order.Outcome, 1)
-		s.tellLeft(b, func(o order.Outcome) { done <- o })
+		s.send(question, func(o order.Outcome) { done <- o })
 		if o := <-done; o.Fate != order.Saved {
 			continue
 		} else if found := foundIn(o.Results[0]); len(found.Members) > 0 {
-			s.putBack(b.query.Type, found.Next, found.Members)
+			s.putBack(t, found.Next, found.Members)
 			return
 		} else if now > began+s.backstop {
-			answeredIn = o.Epoch
+			if answeredIn = o.Epoch; o.Host == host {
+				host = ""
+			}
 		}
 	}
 }

@@ -25,6 +25,17 @@ func TestTheSequencerAndTheStoreAgreeWithTheModel(t *testing.T) {
 	explore(t, *explored, func(seed int) string { return lives.Explore(seed, newIslands) })
 }
 
+// Here an item has one of two places, as if a restore had put it there.
+func TestListsAgreeWithTheModelOfSortedSets(t *testing.T) {
+	explore(t, *explored/8, func(seed int) string {
+		return lives.Explore(seed, func(n int) lives.Product {
+			x := newIslands(n).(*islands)
+			x.withLists = true
+			return x
+		})
+	})
+}
+
 func TestAPinnedKeyIsAsIfItsWriteInDoubtHadNeverRun(t *testing.T) {
 	explore(t, *explored/8, func(seed int) string { return lives.ExplorePins(seed, newPinningIslands) })
 }
@@ -71,6 +82,7 @@ type islands struct {
 	// told[a][b] is the most that b may have, as far as a knows. heard[a][b] is what b held when a last had all its writes.
 	told, heard [][]frontier.Frontier
 
+	withLists      bool // in the place of sorted sets
 	inDoubt, moved bool // see InDoubt
 }
 
@@ -82,11 +94,18 @@ var modelRows = [lives.Rows]struct {
 	member string
 }{{}, {record.TypeHash, "f"}, {record.TypeHash, "g"}, {record.TypeSortedSet, "f"}, {record.TypeSortedSet, "g"}}
 
-func modelKey(row int) []byte {
+func (x *islands) kindOf(row int) record.Type {
+	if x.withLists && modelRows[row].kind == record.TypeSortedSet {
+		return record.TypeList
+	}
+	return modelRows[row].kind
+}
+
+func (x *islands) keyOf(row int) []byte {
 	if row == 0 {
 		return mergedKey
 	}
-	return record.AppendRowKey(nil, modelRows[row].kind, mergedKey, modelRows[row].member)
+	return record.AppendRowKey(nil, x.kindOf(row), mergedKey, modelRows[row].member)
 }
 
 func newIslands(n int) lives.Product {
@@ -179,11 +198,11 @@ func timed(op record.Op, deadline int) record.Op {
 }
 
 func (x *islands) writeRow(at, row, now, deadline int, op record.Op) {
-	open := record.OpenOp(modelRows[row].kind, mergedKey, 1)
+	open := record.OpenOp(x.kindOf(row), mergedKey, 1)
 	if deadline != 0 {
 		open.Until(record.At, modelEpoch+int64(deadline))
 	}
-	op.Key = modelKey(row)
+	op.Key = x.keyOf(row)
 	x.do(at, now, open, op)
 	for _, birth := range new(x.sites[at].store.State(mergedKey).Head()).Births() {
 		if x.births[birth] == 0 {
@@ -208,7 +227,7 @@ func (x *islands) Put(at, row int, amount int64, now, deadline int) {
 		x.do(at, now, timed(op, deadline))
 		return
 	}
-	if modelRows[row].kind == record.TypeSortedSet {
+	if x.kindOf(row) == record.TypeSortedSet {
 		op.Kind = record.SetScore
 	}
 	x.writeRow(at, row, now, deadline, op)
@@ -217,7 +236,7 @@ func (x *islands) Put(at, row int, amount int64, now, deadline int) {
 func (x *islands) Add(at, row int, amount int64, now, deadline int) {
 	incr := record.Op{Kind: record.Incr, Key: mergedKey, Delta: amount}
 	switch {
-	case modelRows[row].kind == record.TypeSortedSet:
+	case x.kindOf(row) == record.TypeSortedSet:
 		x.writeRow(at, row, now, deadline, record.Op{Kind: record.AddScore, Value: strconv.AppendInt(nil, amount, 10)})
 	case row > 0:
 		x.writeRow(at, row, now, deadline, incr)
@@ -252,7 +271,7 @@ func (x *islands) Merge(at, from, now int) {
 func (x *islands) Cut(at, from, row, now int) {
 	x.open(at, from)
 	var parcel []record.Entry
-	for _, key := range [][]byte{modelKey(row), mergedKey} {
+	for _, key := range [][]byte{x.keyOf(row), mergedKey} {
 		if state := x.sites[from].store.State(key); !state.Within(x.sites[at].held) {
 			parcel = append(parcel, record.Entry{Key: key, State: state.Clone()})
 		}
@@ -299,10 +318,10 @@ func (x *islands) Read(at, now int) (a lives.Answer) {
 		all.Gives = collection.Values
 		for _, m := range s.store.Select(all.Keys, []*collection.Query{all}, &collection.Budget{Work: 100, Bytes: 1 << 20}, nil)[0].Found.Members {
 			for row, r := range modelRows {
-				if r.kind != kind || r.member != m.Name {
+				if x.kindOf(row) != kind || r.member != m.Name {
 					continue
 				}
-				if a.Values[row] = int64(m.Score); kind == record.TypeHash {
+				if a.Values[row] = int64(m.Score); kind.HasValues() {
 					a.Values[row] = amountIn(string(m.Value))
 				}
 			}

@@ -135,7 +135,7 @@ func check(r *record) *checker {
 var families = map[string]func(*checker, *key){
 	"group": (*checker).group, "intent": (*checker).intent, "duel": (*checker).duel, "next": (*checker).next,
 	"multi": (*checker).transaction, "mortal": (*checker).mortal, "units": (*checker).stock, "flood": (*checker).flooded,
-	"hash": (*checker).collection, "set": (*checker).collection, "zset": (*checker).collection,
+	"hash": (*checker).collection, "set": (*checker).collection, "zset": (*checker).collection, "queue": (*checker).queue,
 	"log": (*checker).log, channel: (*checker).messages, "ledger": (*checker).balanced,
 }
 

@@ -45,7 +45,7 @@ func (c *checker) outcomes(keys map[string]*key) {
 		}
 		// A write sent before a restarted node has heard from a host can stay unknown. So does one that it took for a resend.
 		last := all[len(all)-1]
-		if (w.Cmd == "take" || w.Cmd == "xreadgroup") && w.ID == "w:resent" && !c.ran(w.Node, w.Start-resendTime, w.End) { // no others are ever alike
+		if (w.Cmd == "take" || w.Cmd == "pop" || w.Cmd == "xreadgroup") && w.ID == "w:resent" && !c.ran(w.Node, w.Start-resendTime, w.End) { // no others are ever alike
 			continue
 		}
 		if p := c.during(last, mergeTime); p != nil && p.To == never && (w.Cmd == "once" || c.ran(w.Node, w.Start-settle, w.End)) {

@@ -162,7 +162,7 @@ func (o *op) failed() bool {
 func (o *op) mayWaitForMerge() bool {
 	_, _, isField := fieldOf(o.Key)
 	return isField || o.Via != "" || strings.HasPrefix(o.Cmd, "x") || slices.Contains([]string{
-		"add", "remove", "members", "del", "persist", "losers", "restore", "dismiss", "scan", "mget", "multi", "balance"}, o.Cmd)
+		"add", "remove", "members", "push", "pop", "items", "del", "persist", "losers", "restore", "dismiss", "scan", "mget", "multi", "balance"}, o.Cmd)
 }
 
 // serves checks that a whole mesh at rest refuses nothing.

@@ -64,6 +64,8 @@ func (o *op) args() []string {
 	switch o.Cmd {
 	case "add", "remove", "members":
 		return o.collectionArgs()
+	case "push", "pop", "items":
+		return o.queueArgs()
 	case "xadd", "xread", "xrange", "xgroup", "xreadgroup", "xack":
 		return o.logArgs()
 	case "publish":
@@ -138,7 +140,7 @@ func (o *op) take(r reply) {
 		}
 	case o.Cmd[0] == 'x':
 		o.takeLog(r)
-	case o.Cmd == "mget", o.Cmd == "balance":
+	case o.Cmd == "mget", o.Cmd == "balance", o.Cmd == "items":
 		o.List = r.texts()
 	case o.Cmd == "members":
 		o.List = trios(r.texts())
@@ -146,7 +148,7 @@ func (o *op) take(r reply) {
 		for _, l := range r.list {
 			o.List = append(o.List, l.field("version"), l.field("value"))
 		}
-	case o.Cmd == "incr", o.Cmd == "once", o.Cmd == "outcome", o.Cmd == "take", o.Cmd == "supply", isField:
+	case o.Cmd == "pop" && r.text != "", o.Cmd == "incr", o.Cmd == "once", o.Cmd == "outcome", o.Cmd == "take", o.Cmd == "supply", isField:
 		o.Value = r.text
 	case !o.write():
 		o.Value, o.Version = r.field("value"), r.field("version")

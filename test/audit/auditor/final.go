@@ -14,6 +14,9 @@ func readOf(key string) *op {
 	if collectionCommands[family(key)] != nil {
 		return &op{Cmd: "members", Key: key}
 	}
+	if family(key) == "queue" {
+		return &op{Cmd: "items", Key: key}
+	}
 	if family(key) == "log" {
 		return &op{Cmd: "xrange", Key: key}
 	}

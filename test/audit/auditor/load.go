@@ -121,6 +121,9 @@ func (l *load) runTypes() {
 		l.runToEnd(n, 200*time.Millisecond, (*worker).followAnywhere)
 		l.runToEnd(n, 700*time.Millisecond, (*worker).consume)
 	}
+	for n := range l.mesh.nodes {
+		l.run(n, 300*time.Millisecond, (*worker).useQueue)
+	}
 }
 
 type worker struct {

@@ -54,7 +54,7 @@ type op struct {
 func (o *op) named() bool { return o.Cmd == "take" && family(o.ID) == "take" }
 
 func (o *op) write() bool {
-	return !slices.Contains([]string{"get", "peek", "mget", "outcome", "losers", "scan", "multi", "members",
+	return !slices.Contains([]string{"get", "peek", "mget", "outcome", "losers", "scan", "multi", "members", "items",
 		"xread", "xrange", "publish", "balance", "visit", "forbidden", "filtered"}, o.Cmd)
 }
 

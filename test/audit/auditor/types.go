@@ -26,7 +26,7 @@ type Verdict struct {
 
 var typeOfFamily = map[string]string{
 	"multi": "transactions", "ledger": "transactions", "mortal": "expiry", "units": "stocks", "log": "streams", channel: "messages",
-	"hash": "collections", "set": "collections", "zset": "collections", "count": "collections",
+	"hash": "collections", "set": "collections", "zset": "collections", "count": "collections", "queue": "lists",
 }
 
 // TypesUse says whether the clients of Types use keys that start with a prefix and a colon.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// addTypes gives a sound record a deadline, a renewal, a stock, a hash and a flood.
+// addTypes gives a sound record a deadline, a renewal, a stock, a hash, a list and a flood.
 func addTypes(r *record, add func(string, time.Duration, op)) {
 	r.Final["mortal:2"], r.Final["units:1"], r.Final["flood:1"] = entry{Value: "k"}, entry{Value: "2"}, entry{Value: "15"}
 	r.Final["hash:1"] = entry{Trios: []string{"u"}}
@@ -25,6 +25,13 @@ func addTypes(r *record, add func(string, time.Duration, op)) {
 	add("remove t", 9, op{Session: 24, Cmd: "remove", Key: "hash:1", Arg: "t"})
 	add("own members", 9, op{Session: 24, Cmd: "members", Key: "hash:1", List: []string{"u"}})
 	add("late members", 12, op{Session: 25, Node: 1, Cmd: "members", Key: "hash:1", List: []string{"u"}})
+	r.Final["queue:1"] = entry{Trios: []string{"q2", "q3"}}
+	add("push 1", 7, op{Session: 27, Cmd: "push", Key: "queue:1", Arg: "q1"})
+	add("push 2", 8, op{Session: 27, Cmd: "push", Key: "queue:1", Arg: "q2"})
+	add("push 3", 8, op{Session: 28, Cmd: "push", Key: "queue:1", Arg: "q3"})
+	add("pop", 9, op{Session: 27, Cmd: "pop", Key: "queue:1", Value: "q1"})
+	add("items", 9, op{Session: 27, Cmd: "items", Key: "queue:1", List: []string{"q2", "q3"}})
+	add("empty pop", 6, op{Session: 27, Cmd: "pop", Key: "queue:1", Status: unmet})
 	add("flood", 1, op{Session: 26, Cmd: "incr", Key: "flood:1", Units: 10, Value: "10"})
 	add("excess", 2, op{Session: 26, Cmd: "incr", Key: "flood:1", Units: 10, Status: tryAgain})
 	add("flood on", 3, op{Session: 26, Cmd: "incr", Key: "flood:1", Units: 5, Value: "15"})
@@ -67,6 +74,7 @@ func TestADrillBlamesTheTypeThatBroke(t *testing.T) {
 		"expiry":       func(_ *record, o ops) { o["expired"].Value = "l" },
 		"messages":     func(r *record, _ ops) { hears(r, "q") },
 		"stocks":       func(_ *record, o ops) { o["take too many"].Status = ok },
+		"lists":        func(r *record, _ ops) { delete(r.Final, "queue:1") },
 		"streams":      func(_ *record, o ops) { gives(o["follow"], "f", "10-1") },
 		"transactions": func(r *record, _ ops) { delete(r.Final, debited) },
 	} {

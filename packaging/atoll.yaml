@@ -13,3 +13,6 @@ dir: /var/lib/atoll
 #password-file: password
 #tls-cert: cert.pem
 #tls-key: key.pem
+
+# The web apps that may use the HTTP port from a browser.
+#allow-origin: [https://board.example]

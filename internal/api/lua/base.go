@@ -127,11 +127,17 @@ func tonumber(a arguments) []value {
 		a.bad(1, "base out of range")
 	} else if base != 10 {
 		a.spend(len(a.text(0)))
-		digits := strings.ToLower(strings.TrimSpace(a.text(0)))
+		digits, negative := strings.CutPrefix(strings.ToLower(strings.TrimSpace(a.text(0))), "-")
+		if !negative {
+			digits = strings.TrimPrefix(digits, "+")
+		}
 		if base == 16 {
 			digits = strings.TrimPrefix(digits, "0x")
 		}
 		if n, err := strconv.ParseUint(digits, base, 64); err == nil || n > 0 {
+			if negative && err == nil { // it wraps round, as in C
+				n = -n
+			}
 			return list(float64(n))
 		}
 	} else if n, ok := a.toNumber(a.given(0)); ok {

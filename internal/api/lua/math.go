@@ -7,14 +7,27 @@ import (
 	"strings"
 )
 
+// either is for comparisons as C has them, in which NaN is never the better one.
+func either(first bool, a, b float64) float64 {
+	if first {
+		return a
+	}
+	return b
+}
+
+func modf(a arguments) []value {
+	whole, part := math.Modf(a.number(0))
+	return list(whole, either(math.IsInf(whole, 0), math.Copysign(0, whole), part))
+}
+
 func mathLibrary() *table {
 	functions := builtins{"random": random,
-		"max":        fold(arguments.number, math.Max),
-		"min":        fold(arguments.number, math.Min),
+		"max":        fold(arguments.number, func(best, x float64) float64 { return either(x > best, x, best) }),
+		"min":        fold(arguments.number, func(best, x float64) float64 { return either(x < best, x, best) }),
 		"pow":        func(a arguments) []value { a.spend(preciseSteps); return list(pow(a.number(0), a.number(1))) },
 		"atan2":      func(a arguments) []value { a.spend(preciseSteps); return list(atan2(a.number(0), a.number(1))) },
 		"ldexp":      func(a arguments) []value { return list(math.Ldexp(a.number(0), a.integer(1))) },
-		"modf":       func(a arguments) []value { return list(math.Modf(a.number(0))) },
+		"modf":       modf,
 		"frexp":      func(a arguments) []value { part, power := math.Frexp(a.number(0)); return list(part, float64(power)) },
 		"randomseed": func(a arguments) []value { a.Seed = uint64(uint32(truncated(a.number(0))))<<16 | 0x330e; return nil },
 		"fmod": func(a arguments) []value {

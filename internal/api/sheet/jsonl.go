@@ -26,7 +26,7 @@ func readJSONL(text io.Reader, opts Options, each func(Row) error) error {
 			continue
 		}
 		if first && (data[0] == '[' || string(data) == "{") {
-			return errors.New(`this is JSON, not JSON Lines, which has one whole object on each line; convert it with: jq -c 'if type == "array" then .[] end'`)
+			return errors.New(`this is JSON, not JSON Lines, which has one whole object on each line; convert it with: jq -c 'if type == "array" then .[] else . end'`)
 		}
 		row := r.row(data)
 		row.Line, first = line, false

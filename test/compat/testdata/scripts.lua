@@ -75,3 +75,5 @@ return cjson.encode({[100] = 1})
 local t = {} t[1] = t return cjson.encode(t)
 for i = 1, 2000 do redis.call('incr', KEYS[1]) end return redis.call('get', KEYS[1])
 local n = 0 for i = 1, 50000 do n = n + i end return n
+return {tostring(math.max(1, 0/0)), tostring(math.min(1, 0/0)), tostring(select(2, math.modf(1/0))), tostring(select(2, math.modf(-1/0)))}
+return {tostring(tonumber('-ff', 16)), tostring(tonumber('+11', 2)), tostring(tonumber('-', 16)), tostring(tonumber('-+1', 2))}

@@ -41,6 +41,13 @@ func (c *Client) Entries(ctx context.Context, key, after string, count int) ([]S
 	return asEntries(c.Do(ctx, "XRANGE", key, "("+cmp.Or(after, "0"), "+", "COUNT", count))
 }
 
+// LastEntries returns up to count entries from the end of a stream, in the order of their IDs.
+func (c *Client) LastEntries(ctx context.Context, key string, count int) ([]StreamEntry, error) {
+	entries, err := asEntries(c.Do(ctx, "XREVRANGE", key, "+", "-", "COUNT", count))
+	slices.Reverse(entries)
+	return entries, err
+}
+
 // EntryByID returns one entry under its own ID, or ErrNotFound. It also takes a second ID from [Client.NextEntries].
 func (c *Client) EntryByID(ctx context.Context, key, id string) (StreamEntry, error) {
 	entries, err := asEntries(c.Do(ctx, "XRANGE", key, id, id, "COUNT", 1))

@@ -92,6 +92,9 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.maxStoreMiB, "max-store-mib", 0, "refuse writes that grow the store past this many `MiB` (default: about a fifth of the memory)")
 	flags.StringVar(&f.node.RESP, "resp", defaultRESP, "TCP `address` for apps, in the Redis protocol")
 	flags.StringVar(&f.node.HTTP, "http", "127.0.0.1:7380", "TCP `address` for the dashboard, the HTTP API, metrics and health checks; empty for none")
+	// Spares a web app a proxy; it has no gain to measure. Empty, since such a page can do all that its user may, and with
+	// no password anything. Give it the origin of your own app. See journal/decisions/http-port.md.
+	flags.StringSliceVar(&f.node.Origins, "allow-origin", nil, "let the pages of these `origins` use the HTTP port, such as https://board.example (default: none)")
 	addPasswordFlag(flags, &f.passwordFile)
 	// These two hide the password and the data on both TCP ports; neither gain nor cost was measured. Off, since they need
 	// a certificate, and the ports are on loopback by default. Turn them on when apps cross a network that is not trusted.

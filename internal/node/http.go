@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -39,4 +40,15 @@ func serveHTTP(l net.Listener, handler http.Handler, secure *tls.Config, cfg Con
 		_ = srv.Shutdown(ctx) // Close ends whatever is left
 		srv.Close()
 	}
+}
+
+func allowedOrigins(cfg Config) (origins []string, _ error) {
+	for _, text := range cfg.Origins {
+		origin, err := web.ParseOrigin(text)
+		if err != nil {
+			return nil, fmt.Errorf("--allow-origin: %w", err)
+		}
+		origins = append(origins, origin)
+	}
+	return origins, nil
 }

@@ -49,8 +49,9 @@ type Config struct {
 	Solo           bool
 	LongestTrip    time.Duration // 0 for the default
 
-	HTTP  string // empty for none
-	Pprof bool
+	HTTP    string // empty for none
+	Pprof   bool
+	Origins []string // whose pages may use that port
 
 	TLSCertFile, TLSKeyFile string // with these, both TCP ports speak only TLS
 
@@ -66,6 +67,10 @@ type Config struct {
 // on another goroutine, once the folder is replayed and the ports are open.
 func Run(ctx context.Context, cfg Config, started func()) error {
 	enlargeHeap()
+	origins, err := allowedOrigins(cfg)
+	if err != nil {
+		return err
+	}
 	respAddr, httpAddr, err := appAddresses(cfg)
 	if err != nil {
 		return err
@@ -127,7 +132,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	door := &server.Door{Server: srv}
 	if browsers != nil {
 		ports = append(ports, "http", browsers.Addr())
-		handler := web.New(web.Config{Node: node, Meter: srv.Meter(), Traffic: node.traffic, Profiles: cfg.Pprof,
+		handler := web.New(web.Config{Node: node, Meter: srv.Meter(), Traffic: node.traffic, Profiles: cfg.Pprof, Origins: origins,
 			Connect: door.Connect, Ceiling: srv.Ceiling, User: srv.User, Doubt: srv.Doubt,
 			Timeout: cmp.Or(cfg.Timeout, server.DefaultTimeout)})
 		defer serveHTTP(browsers, handler, secure, cfg)()

@@ -23,3 +23,7 @@ A connection there is one goroutine that never blocks in a write, and `tls.Conn`
 
 ## Passwords in a browser
 Basic authentication needs no login page, and works for `EventSource`, which cannot set a header. Its price is that browsers attach it to other sites' requests, so writes also pass Go's `CrossOriginProtection`. With no password that is not enough: after DNS rebinding the stranger's page has the port's own origin. Hence the check on `Host`.
+
+## Other origins
+
+A web app needed a proxy in front of each node. `--allow-origin` now names whole origins. It takes no wildcard, since a node with no password would then be open to every page that its user visits. Answers allow credentials, because an `EventSource` can send no header. The check of the `Host` header stays.

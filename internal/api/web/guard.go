@@ -19,7 +19,7 @@ var (
 		Message: "a user with no password is served only at localhost or an IP address"}
 	errStarting   = &problem{status: http.StatusServiceUnavailable, Code: "TRYAGAIN", Message: "this node is not ready: it has yet to learn the mesh's present users"}
 	errNoOperator = &problem{status: http.StatusForbidden, Code: "NOPERM", Message: "this needs the right to run atoll.mesh"}
-	errOrigin     = &problem{status: http.StatusForbidden, Code: "FORBIDDEN", Message: "another site's page may not write here"}
+	errOrigin     = &problem{status: http.StatusForbidden, Code: "FORBIDDEN", Message: "another site's page may not write here, unless --allow-origin names it"}
 )
 
 // No other site's page may frame, embed or sniff an answer, and the dashboard runs only its own scripts.
@@ -44,7 +44,7 @@ func (p *port) guard(next http.Handler) http.Handler {
 			waited = time.Since(came)
 		}
 		switch who, ok := p.identify(r); {
-		case origins.Check(r) != nil:
+		case origins.Check(r) != nil && !p.allows(r):
 			fail(w, errOrigin)
 		case doubt == users.Waiting, doubt == users.Unmet && !ok:
 			fail(w, errStarting)

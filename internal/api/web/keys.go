@@ -26,15 +26,18 @@ type entry struct {
 	Type    string   `json:"type,omitempty"`
 	Members []member `json:"members,omitempty"`
 	Cursor  string   `json:"cursor,omitempty"` // for the next page of those
-	Size    int      `json:"size,omitempty"`   // of a peeked one, which has no next page
+	Size    int      `json:"size,omitempty"`   // with detail, or of a peeked one, which has no next page
+
+	Shares map[string]int64 `json:"shares,omitempty"` // of a stock, with detail
 }
 
 func getKey(s *session, key string) error {
 	raw, rawErr := flagOf(s.r, "raw")
 	peek, peekErr := flagOf(s.r, "peek")
+	detail, detailErr := flagOf(s.r, "detail")
 	switch {
-	case rawErr != nil || peekErr != nil:
-		return cmp.Or(rawErr, peekErr)
+	case cmp.Or(rawErr, peekErr, detailErr) != nil:
+		return cmp.Or(rawErr, peekErr, detailErr)
 	case s.r.URL.Query().Has("after"):
 		return followStream(s, key)
 	case raw && peek:
@@ -73,10 +76,13 @@ func getKey(s *session, key string) error {
 	if e.Conflicts >= 0 {
 		reply.Conflicts = &e.Conflicts
 	}
-	if e.Type != "" {
-		if err := listMembers(s, key, &reply); err != nil {
-			return err
-		}
+	if detail {
+		err = addDetail(s, key, e.Value, &reply)
+	} else if e.Type != "" {
+		err = listMembers(s, key, &reply)
+	}
+	if err != nil {
+		return err
 	}
 	return s.reply(reply)
 }

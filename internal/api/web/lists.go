@@ -1,7 +1,6 @@
 package web
 
 import (
-	"cmp"
 	"net/http"
 	"strconv"
 
@@ -13,9 +12,9 @@ import (
 var errNoItem = &problem{status: http.StatusNotFound, Code: "NOT_FOUND", Message: "the list is empty"}
 
 func listItems(s *session, key string, e *entry) error {
-	first, err := strconv.ParseInt(cmp.Or(s.r.URL.Query().Get("cursor"), "0"), 10, 32)
-	if err != nil || first < 0 {
-		return invalid("the cursor must be one from the page before")
+	first, err := firstIndex(s, e)
+	if err != nil {
+		return err
 	}
 	for count := int64(entriesPerPage); ; count /= 2 {
 		items, err := s.Items(s.r.Context(), key, first, first+count) // one more tells whether there is a next page

@@ -24,11 +24,12 @@ var errNoMember = &problem{status: http.StatusNotFound, Code: "NOT_FOUND", Messa
 type member struct {
 	sheet.JSONMember
 	sheet.JSONValue
-	Fields []member `json:"fields,omitempty"`
+	Fields   []member  `json:"fields,omitempty"`
+	Position []float64 `json:"position,omitempty"` // if its score may be one
 }
 
 func memberOf(m sheet.Member, value string) member {
-	return member{m.JSON(), sheet.ValueOf(value, m.Type != "set"), nil}
+	return member{JSONMember: m.JSON(), JSONValue: sheet.ValueOf(value, m.Type != "set")}
 }
 
 // orMember has a request that names a member act on that, and any other on its whole key.
@@ -41,7 +42,7 @@ func orMember(onKey func(*session, string) error, onMember func(*session, string
 			return onKey(s, key)
 		case !known || !query.Has("member"):
 			return invalid("give ?member= together with ?type=, which is hash, set, zset, list or stream")
-		case slices.ContainsFunc([]string{"ttl", "raw", "peek", "cursor", "after"}, query.Has), unconditional(s.r) != nil:
+		case slices.ContainsFunc([]string{"ttl", "raw", "peek", "cursor", "after", "detail"}, query.Has), unconditional(s.r) != nil:
 			return invalid("a request for one member takes no other parameter, and no condition")
 		}
 		return onMember(s, key, m)

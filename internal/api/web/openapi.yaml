@@ -35,6 +35,7 @@ paths:
         - $ref: "#/components/parameters/member"
         - $ref: "#/components/parameters/cursor"
         - {name: after, in: query, description: "Follows a stream: the entries that come after an ID, or after 0, as XREAD gives them. The cursor is the next ID to ask with.", schema: {type: string}}
+        - {name: detail, in: query, description: "Adds a collection's size, or a stock's shares, and lists a sorted set by score. The cursor \"last\" then gives the end of a sorted set, list or stream.", schema: {type: boolean}}
         - {name: raw, in: query, description: Gives the value's bytes alone., schema: {type: boolean}}
         - {name: peek, in: query, description: "Gives the last value known here, however old, with its age.", schema: {type: boolean}}
         - $ref: "#/components/parameters/ifMatch"
@@ -399,7 +400,8 @@ components:
         expires_at: {type: string, format: date-time, description: "When the value expires, by the node's wall clock. Absent if it has no deadline."}
         conflicts: {type: integer, description: How many values lost a merge. Absent if no node in reach has the history.}
         age_ms: {type: integer, description: Of a peeked value. Absent if the node does not know it.}
-        size: {type: integer, description: "Of a peeked collection, whose first members are given."}
+        size: {type: integer, description: "Of a collection, with detail or peek."}
+        shares: {type: object, additionalProperties: {type: integer}, description: "Each site's units of a stock, with detail."}
         type: {type: string, enum: [hash, set, zset, list, stream], description: Such a key has members in the place of a value.}
         members: {type: array, items: {$ref: "#/components/schemas/Member"}, description: A page of them. They may be newer than the version.}
         cursor: {type: string, description: For the next page of members. Absent on the last.}
@@ -408,6 +410,7 @@ components:
       description: The value is a field's, or a score. A member of a set has none. An item of a list has its index for a name. An entry of a stream has its ID for a name, and fields.
       required: [type]
       properties:
+        position: {type: array, items: {type: number}, description: "With detail: the longitude and latitude that a score stands for, if it is from GEOADD."}
         fields:
           type: array
           items:

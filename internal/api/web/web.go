@@ -39,6 +39,8 @@ type Config struct {
 	Traffic *meter.History
 	// Profiles serves Go's profiles at /debug/pprof/.
 	Profiles bool
+	// Origins, from ParseOrigin, are those whose pages may use the port.
+	Origins []string
 
 	// These are the app port's.
 	Connect func(local net.Addr, waited time.Duration) (net.Conn, error)
@@ -66,7 +68,7 @@ type handler func(http.ResponseWriter, *http.Request) error
 func (p *port) routes() []route {
 	return []route{
 		{"GET /v1/keys", []string{"prefix", "cursor", "limit", "values"}, p.inSession(listKeys)},
-		{"GET /v1/keys/{key...}", []string{"key", "raw", "peek", "cursor", "after", "type", "member"}, p.onKey(orMember(getKey, getMember))},
+		{"GET /v1/keys/{key...}", []string{"key", "raw", "peek", "detail", "cursor", "after", "type", "member"}, p.onKey(orMember(getKey, getMember))},
 		{"PUT /v1/keys/{key...}", []string{"key", "ttl", "type", "member"}, p.onKey(orMember(putKey, putMember))},
 		{"PATCH /v1/keys/{key...}", []string{"key", "ttl"}, p.onKey(retimeKey)},
 		{"POST /v1/keys/{key...}", []string{"key", "type", "member"}, p.onKey(orMember(incrementKey, incrementMember))},
@@ -105,6 +107,10 @@ func New(cfg Config) http.Handler {
 	}
 	guarded := p.guard(keepKeys(private))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if p.share(w, r) {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
 		// Health checks need no password: they tell nothing of the data.
 		switch r.URL.Path {
 		case "/healthz":

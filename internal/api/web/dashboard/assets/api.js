@@ -31,7 +31,8 @@
  * @property {{keys: number} | null} store
  */
 /** @typedef {{key?: string, key_base64?: string}} Key */
-/** @typedef {{value?: string, value_base64?: string, type?: string, member?: string, member_base64?: string, fields?: Value[]}} Value */
+/** @typedef {{value?: string, value_base64?: string, type?: string, member?: string, member_base64?: string, fields?: Value[], position?: number[]}} Value */
+/** @typedef {Value & {members?: Value[], cursor?: string, size?: number, shares?: Record<string, number>, version?: string, expires_at?: string}} Entry */
 
 const patienceMs = 6000;
 

@@ -28,11 +28,11 @@ export async function noteMerges(status) {
   if (!merging) await listed;
 }
 
-/** @param {boolean} onlyConflicts */
-export function openData(onlyConflicts) {
+/** @param {boolean} onlyConflicts @param {string} wanted a prefix */
+export function openData(onlyConflicts, wanted) {
   conflictsOnly = onlyConflicts;
   byId("data-title").textContent = conflictsOnly ? "Keys with values that lost a merge" : "Keys";
-  prefixBox.value = "";
+  prefixBox.value = wanted;
   search();
 }
 
@@ -68,7 +68,7 @@ async function list(from) {
     if (listing !== listings) return;
     const rows = page.keys.map(rowOf);
     if (from) found.append(...rows);
-    else if (content !== firstPage) found.replaceChildren(...rows);
+    else if (content !== firstPage) replaceRows(found, rows);
     firstPage = from ? "" : content;
     cursor = page.cursor ?? "";
     byId("more").hidden = cursor === "";
@@ -82,6 +82,13 @@ async function list(from) {
     if (prefix) note.append(" ", button(() => openKey(keyOfText(prefix)), "Look up this exact key"));
   }
   if (!from) refreshLater();
+}
+
+/** Keeps the keyboard's focus on its key. @param {HTMLElement} list @param {HTMLElement[]} rows */
+function replaceRows(list, rows) {
+  const focused = list.querySelector(":focus .key")?.textContent;
+  list.replaceChildren(...rows);
+  rows.find((row) => row.querySelector(".key")?.textContent === focused)?.querySelector("button")?.focus({ preventScroll: true });
 }
 
 /** A list of conflicts that is no longer renewed still drops a key that is settled here. @param {Key & Value} entry */
@@ -103,6 +110,7 @@ function refreshLater() {
 
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
+  history.replaceState({ ...history.state, prefix: prefixBox.value }, ""); // outlasts a reload
   search();
 });
 byId("more").addEventListener("click", () => list(cursor));

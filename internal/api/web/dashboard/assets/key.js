@@ -8,7 +8,8 @@ import { complaint, entryBox, keyText, loserBox } from "./text.js";
 /** @typedef {import("./api.js").Value} Value */
 /** @typedef {Value & {version: string, time: string, node: string}} Loser */
 /** @typedef {{element: HTMLElement, buttons: HTMLFieldSetElement, note: HTMLElement, listed: boolean, acting: boolean, done: boolean}} Row */
-/** @typedef {{key: Key, current: HTMLElement, rows: Map<string, Row>, readings: number, timer: number, settled: () => void}} Opened */
+/** @typedef {{key: Key, current: HTMLElement, rows: Map<string, Row>, readings: number, timer: number, settled: () => void, pager: HTMLElement, cursors: string[], next?: string}} Opened */
+/** @typedef {{parts: HTMLElement[], losers?: Loser[], entry?: import("./api.js").Entry}} Reading */
 
 const refreshMs = 1000;
 
@@ -22,13 +23,36 @@ export function closeKey() {
 
 /** @param {Key} key @param {() => void} settled is called whenever the key is seen with no conflict */
 export function openKey(key, settled = () => {}) {
-  opened = { key, current: html("div", { id: "current" }, html("p", { class: "faint" }, "Looking…")), rows: new Map(), readings: 0, timer: 0, settled };
-  history.replaceState({ key: key.key, key_base64: key.key_base64 }, ""); // outlasts a reload
+  opened = { key, current: html("div", { id: "current" }, html("p", { class: "faint" }, "Looking…")), rows: new Map(), readings: 0, timer: 0, settled,
+    pager: html("div", { id: "pager", class: "actions" }), cursors: [] };
+  addPageButtons(opened);
+  history.replaceState({ ...history.state, opened: { key: key.key, key_base64: key.key_base64 } }, ""); // outlasts a reload
   const detail = byId("detail");
-  detail.replaceChildren(html("h2", {}, keyText(key)), opened.current);
+  detail.replaceChildren(html("h2", {}, keyText(key)), opened.current, opened.pager);
   detail.hidden = false;
   detail.scrollIntoView({ block: "nearest" });
   refresh(opened);
+}
+
+/** The cursors lead from the first page to the one that shows. @param {Opened} view */
+function addPageButtons(view) {
+  /** @type {(label: string, cursors: () => string[]) => HTMLElement} */
+  const turn = (label, cursors) => button(() => {
+    [view.cursors, view.next] = [cursors(), undefined];
+    showPager(view, undefined);
+    view.current.scrollTop = 0;
+    refresh(view);
+  }, label);
+  view.pager.append(turn("First", () => []), turn("Back", () => view.cursors.slice(0, -1)), turn("Next", () => [...view.cursors, view.next ?? ""]), turn("Last", () => [...view.cursors, "last"]));
+  showPager(view, undefined);
+}
+
+/** @param {Opened} view @param {import("./api.js").Entry | undefined} entry */
+function showPager(view, entry) {
+  const turned = view.cursors.length > 0, more = Boolean((view.next = entry?.cursor));
+  const usable = [turned, turned, more, more && ["zset", "list", "stream"].includes(entry?.type ?? "")];
+  view.pager.querySelectorAll("button").forEach((element, i) => (element.disabled = !usable[i]));
+  view.pager.style.visibility = turned || more ? "visible" : "hidden";
 }
 
 /** @param {Opened} view */
@@ -37,9 +61,10 @@ async function refresh(view) {
   const reading = ++view.readings;
   clearTimeout(view.timer);
   if (!document.hidden) {
-    const { parts, losers } = await read(view.key).catch((error) => lastKnown(view.key, error));
+    const { parts, losers, entry } = await read(view.key, view.cursors.at(-1) ?? "").catch((error) => lastKnown(view.key, error));
     if (view !== opened || reading !== view.readings) return;
     show(view.current, ...parts);
+    showPager(view, entry);
     byId("detail").classList.toggle("unconfirmed", !losers);
     if (losers) showLosers(view, losers);
     if (losers?.length === 0) view.settled();
@@ -47,16 +72,17 @@ async function refresh(view) {
   view.timer = setTimeout(() => refresh(view), refreshMs);
 }
 
-/** @param {Key} key @returns {Promise<{parts: HTMLElement[], losers?: Loser[]}>} */
-async function read(key) {
-  /** @type {[Value & {version?: string, expires_at?: string}, {conflicts: Loser[]}]} */
+/** @param {Key} key @param {string} cursor @returns {Promise<Reading>} */
+async function read(key, cursor) {
+  /** @type {[import("./api.js").Entry, {conflicts: Loser[]}]} */
   const [entry, { conflicts }] = await Promise.all([
-    call(`keys/${keyQuery(key)}`).catch((error) => (error.code === "NOT_FOUND" ? { version: error.version } : Promise.reject(error))),
+    call(`keys/${keyQuery(key)}&detail&${new URLSearchParams({ cursor })}`).catch((error) => (error.code === "NOT_FOUND" ? { version: error.version } : Promise.reject(error))),
     call(`conflicts/${keyQuery(key)}`),
   ]);
   return {
     parts: [entryBox(entry, "The key has no value."), html("p", { class: "legend" }, legend(entry))],
     losers: conflicts,
+    entry,
   };
 }
 
@@ -66,7 +92,7 @@ function legend({ version, expires_at }) {
   return version ? `${expiry}Version ${version}` : "";
 }
 
-/** A node that is cut off may still know an old value. @param {Key} key @param {unknown} refusal @returns {Promise<{parts: HTMLElement[], losers?: Loser[]}>} */
+/** A node that is cut off may still know an old value. @param {Key} key @param {unknown} refusal @returns {Promise<Reading>} */
 async function lastKnown(key, refusal) {
   /** @type {Value & {age_ms?: number} | null} */
   const known = await call(`keys/${keyQuery(key)}&peek`).catch(() => null);

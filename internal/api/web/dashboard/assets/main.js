@@ -54,8 +54,8 @@ function turnPage() {
   byId("data").hidden = page === "#mesh";
   closeKey();
   recount();
-  if (page !== "#mesh") openData(page === "#conflicts");
-  if (history.state) openKey(history.state);
+  if (page !== "#mesh") openData(page === "#conflicts", history.state?.prefix ?? "");
+  if (history.state?.opened) openKey(history.state.opened);
   draw();
 }
 

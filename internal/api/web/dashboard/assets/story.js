@@ -38,7 +38,8 @@ async function count(phase, then) {
 /** @param {Status} status @param {() => void} redraw */
 export function showStory(status, redraw) {
   const merge = status.last_merge, running = status.merging || merge?.ended === null, phase = `${running} ${merge?.ended}`;
-  if (!counting && !document.hidden && (phase !== countedIn || Math.abs(Date.now() - countedAt) >= countMs)) count(phase, redraw);
+  // Late in a long merge the node refuses the list, and the banner would warn of that.
+  if (!counting && !document.hidden && (phase !== countedIn || !running && Math.abs(Date.now() - countedAt) >= countMs)) count(phase, redraw);
   byId("story").hidden = !merge && !conflicts;
   show(byId("story"), ...(merge ? tell(status, merge) : []), html("p", {}, waiting(!running && phase === countedIn)));
 }

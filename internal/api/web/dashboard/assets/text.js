@@ -1,6 +1,7 @@
 // Keys, values and errors as text. No two keys or values look alike.
 import { hexBytes, Problem } from "./api.js";
 import { html } from "./dom.js";
+import { counted } from "./words.js";
 
 /** @typedef {import("./api.js").Value} Value */
 
@@ -37,20 +38,45 @@ export function valueBox(value, ifNone) {
 export function memberText(entry) {
   const name = valueText({ value: entry.member, value_base64: entry.member_base64 }) || "(the empty name)", value = valueText(entry);
   if (entry.fields) return [name, ...entry.fields.map(memberText)].join("\t");
+  if (entry.position) return `${name}\t${value}\tas a position: longitude ${entry.position[0].toFixed(5)}, latitude ${entry.position[1].toFixed(5)}`;
   return value === undefined || entry.type === "set" ? name : `${name}\t${value}`;
 }
 
-/** @param {Value & {members?: Value[], cursor?: string}} entry @param {string} ifNone @returns {HTMLElement} */
+const typeNames = { zset: "sorted set" }, memberNames = { hash: "field", list: "item", stream: "entry" };
+
+/** @param {import("./api.js").Entry} entry @param {string} ifNone @returns {HTMLElement} */
 export function entryBox(entry, ifNone) {
+  if (entry.shares) return stockBox(entry.value ?? "", entry.shares);
   if (!entry.type) return valueBox(entry, ifNone);
-  const lines = (entry.members ?? []).map(memberText);
-  return html("pre", {}, [`A ${entry.type}`, ...lines, ...(entry.cursor ? ["… and more"] : [])].join("\n"));
+  const lines = (entry.members ?? []).map(memberText), kind = /** @type {"zset" & "hash"} */ (entry.type);
+  const size = entry.size === undefined ? "" : ` of ${counted(entry.size, memberNames[kind] ?? "member").replace("entrys", "entries")}`;
+  return html("pre", {}, [`A ${typeNames[kind] ?? entry.type}${size}`, ...lines, ...(entry.cursor ? ["… and more"] : [])].join("\n"));
+}
+
+/** @param {string} total @param {Record<string, number>} shares @returns {HTMLElement} */
+function stockBox(total, shares) {
+  const lines = Object.entries(shares).map(([site, units]) => `${spelled(site)}\t${units}`);
+  return html("pre", {}, [`A stock of ${total}`, ...lines, "A take gets NOSHARE if it needs the share of a site that is out of reach, or whose keeper has just restarted."].join("\n"));
 }
 
 /** @param {Value} loser @returns {HTMLElement} */
 export function loserBox(loser) {
   if (!loser.type) return valueBox(loser, "A delete.");
-  return html("pre", {}, `${valueText(loser) === undefined ? "Removed from" : "Put in"} the ${loser.type}\n${memberText(loser)}`);
+  const what = `${valueText(loser) === undefined ? "Removed from" : "Put in"} the ${loser.type}`;
+  if (loser.type !== "stream") return html("pre", {}, `${what}\n${memberText(loser)}`);
+  const part = /^\d+-\d+$/.test(loser.member ?? "") ? [loser.member, ...unpacked(loser)].join("\t") : "A record of its order or of a group.";
+  return html("pre", {}, `${what}\n${part}\nTo bring back the whole stream, run: atoll conflicts restore-stream KEY`);
+}
+
+/** An entry's fields and values each follow their length in bytes. @param {Value} entry @returns {string[]} */
+function unpacked({ value = "", value_base64 }) {
+  const words = [];
+  let rest = value_base64 ? atob(value_base64) : Array.from(new TextEncoder().encode(value), (byte) => String.fromCharCode(byte)).join("");
+  for (let head; (head = /^ ?(\d+):/.exec(rest)); rest = rest.slice(head[0].length + Number(head[1]))) {
+    const bytes = Uint8Array.from(rest.substr(head[0].length, Number(head[1])), (c) => c.charCodeAt(0));
+    words.push(spelled(new TextDecoder().decode(bytes)));
+  }
+  return words;
 }
 
 /** @param {unknown} error @returns {HTMLElement} */

@@ -9,7 +9,8 @@ import (
 // A Reading is an encoded state that starts with what a read of it gives. So a cache
 // can answer from it, and remember it, without decoding the state:
 //
-//	value length + 1 (0 if none), value, when it is due, if ever how much later its deadline is, origins, state
+//	value length + 1 (0 if none), value, when it is due, if ever how much later its deadline is,
+//	its type if the value may be a head, origins, state
 //
 // The state refers to the value, and does not repeat it. Other bytes may follow.
 type Reading []byte
@@ -36,6 +37,9 @@ func (m *ReadingMaker) Of(s State) Reading {
 	due := s.Due()
 	if b = wire.AppendInt(b, due); due != 0 {
 		b = wire.AppendInt(b, s.Deadline()-due)
+	}
+	if MayBeHead(value) {
+		b = append(b, byte(s.Type()))
 	}
 	m.reading = append(c.Origins.Append(b), m.state...)
 	return m.reading
@@ -68,14 +72,26 @@ func (g Reading) Type(value []byte) Type {
 	if !MayBeHead(value) {
 		return TypeString
 	}
-	return g.State().Type()
+	r := wire.NewReader(g)
+	readShown(r)
+	return Type(r.Byte()) % Types
 }
 
 // State shares no memory with g.
 func (g Reading) State() State {
-	r := wire.NewReader(bytes.Clone(g))
-	value, _, _, _ := readShown(r)
-	c := Coder{Known: value, Origins: ReadTable(r)}
+	var c Coder
 	c.Reserve()
+	return Reading(bytes.Clone(g)).Lend(&c)
+}
+
+// Lend is State with no allocation. The state points into g and c, and is valid until c is used again.
+func (g Reading) Lend(c *Coder) State {
+	r := wire.NewReader(g)
+	value, _, _, _ := readShown(r)
+	if MayBeHead(value) {
+		r.Byte()
+	}
+	c.Recycle()
+	c.Known, c.Origins, c.Stamp = value, ReadTable(r), 0
 	return c.ReadState(r)
 }

@@ -188,13 +188,15 @@ func (l *link) onPayload(now time.Duration, number uint64, frame byte, r *wire.R
 
 func (l *link) onStream(now time.Duration, frame byte, r *wire.Reader) {
 	class, offset, data := Class(frame&classMask), r.Uint(), r.Bytes()
-	deliver := func(msg []byte, lent bool) {
-		if borrows := l.e.cfg.Borrows; lent && (borrows == nil || len(msg) == 0 || !borrows(msg[0])) {
+	deliver := func(msg []byte, lent bool) (kept bool) {
+		borrows := l.e.cfg.Borrows
+		if kept = borrows == nil || len(msg) == 0 || !borrows(msg[0]); kept && lent {
 			msg = slices.Clone(msg)
 		}
 		if !l.dropped { // the handler may have closed the link at the last message
 			l.e.cfg.Handler.Message(now, l.peer.id, class, msg)
 		}
+		return kept
 	}
 	if frame&^classMask != frameStream || r.Err() != nil || !l.in[class].accept(offset, data, deliver) {
 		r.Fail()

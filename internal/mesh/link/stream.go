@@ -43,25 +43,56 @@ type message struct {
 	pool   *copies       // takes data back, if not nil
 }
 
-// copies has buffers for small messages. The last to come back is used first, since a processor may still have it in its cache.
+// copies has buffers for messages. The last to come back is used first, since a processor may still have it in its cache.
 type copies struct {
-	free [][]byte
+	free [][]byte // each of smallCopy bytes
 	made int
+
+	large      [][]byte
+	largeBytes int
 }
+
+const (
+	smallCopy = 2 << 10
+	// A buffer of over largeBuffer bytes is not used again. Up to sixteen times that waits in copies.
+	largeBuffer = 256 << 10
+)
 
 // of gives a copy of msg, and c if that should come back.
 func (c *copies) of(msg []byte) ([]byte, *copies) {
-	const size, most = 2 << 10, 512
+	const most = 512
 	switch last := len(c.free) - 1; {
-	case len(msg) > size || last < 0 && c.made >= most:
+	case len(msg) > smallCopy:
+		return c.ofLarge(msg), c
+	case last < 0 && c.made >= most:
 		return slices.Clone(msg), nil
 	case last < 0:
 		c.made++
-		return append(make([]byte, 0, size), msg...), c
+		return append(make([]byte, 0, smallCopy), msg...), c
 	default:
 		buffer := c.free[last]
 		c.free = c.free[:last]
 		return append(buffer, msg...), c
+	}
+}
+
+func (c *copies) ofLarge(msg []byte) []byte {
+	var buffer []byte
+	if last := len(c.large) - 1; last >= 0 {
+		buffer, c.large[last] = c.large[last], nil
+		c.large, c.largeBytes = c.large[:last], c.largeBytes-cap(buffer)
+	}
+	if cap(buffer) > 4*len(msg) { // a long queue must not hold much more than it counts
+		buffer = nil
+	}
+	return append(buffer, msg...)
+}
+
+func (c *copies) takeBack(buffer []byte) {
+	if size := cap(buffer); size == smallCopy {
+		c.free = append(c.free, buffer[:0])
+	} else if size <= largeBuffer && c.largeBytes < 16*largeBuffer {
+		c.large, c.largeBytes = append(c.large, buffer[:0]), c.largeBytes+size
 	}
 }
 
@@ -99,7 +130,7 @@ func (s *outStream) release(floor uint64) bool {
 	s.floor = max(s.floor, floor)
 	for s.messages.len() > 0 && s.messages.at(0).end() <= s.floor {
 		if m := s.messages.pop(); m.pool != nil {
-			m.pool.free = append(m.pool.free, m.data[:0])
+			m.pool.takeBack(m.data)
 		}
 	}
 	return true
@@ -193,11 +224,12 @@ type inStream struct {
 
 	size, shift int    // the length prefix so far
 	partial     []byte // the message so far; nil while in its prefix
+	room        []byte // for the next such
 }
 
 // accept takes bytes in any order and any number of times, and delivers the
 // messages that they complete. One that came whole is only lent. It fails if the peer broke a limit.
-func (s *inStream) accept(offset uint64, data []byte, deliver func(msg []byte, lent bool)) bool {
+func (s *inStream) accept(offset uint64, data []byte, deliver func(msg []byte, lent bool) (kept bool)) bool {
 	s.reports = ackRepeats
 	if offset > s.have {
 		return s.keep(offset, data)
@@ -234,7 +266,7 @@ func (s *inStream) keep(offset uint64, data []byte) bool {
 }
 
 // read takes bytes that start at or before have.
-func (s *inStream) read(offset uint64, data []byte, deliver func(msg []byte, lent bool)) bool {
+func (s *inStream) read(offset uint64, data []byte, deliver func(msg []byte, lent bool) (kept bool)) bool {
 	data = data[min(s.have-offset, uint64(len(data))):]
 	s.have += uint64(len(data))
 	for len(data) > 0 {
@@ -254,13 +286,17 @@ func (s *inStream) read(offset uint64, data []byte, deliver func(msg []byte, len
 				data = data[size:]
 				continue
 			}
-			s.partial = make([]byte, 0, s.size)
+			if s.partial, s.room = s.room, nil; cap(s.partial) < s.size || cap(s.partial) > 4*s.size {
+				s.partial = make([]byte, 0, s.size)
+			}
 		}
 		n := min(len(data), s.size-len(s.partial))
 		s.partial, data = append(s.partial, data[:n]...), data[n:]
 		if msg := s.partial; len(msg) == s.size {
 			s.partial, s.size, s.shift = nil, 0, 0
-			deliver(msg, false)
+			if kept := deliver(slices.Clip(msg), false); !kept && cap(msg) <= largeBuffer {
+				s.room = msg[:0]
+			}
 		}
 	}
 	return true

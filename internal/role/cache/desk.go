@@ -25,6 +25,7 @@ type Desk struct {
 	rowLogs map[string]*rowLog // of the callers that use collections over a thin link
 	due     []*caller          // have results to send
 	msg     []byte
+	large   []byte // room for a caller's results that will be sent at once
 
 	held      []heldRead // oldest first
 	heldBytes int
@@ -116,11 +117,21 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 	if c.thin && j.ops != nil {
 		res.readings = res.readings.withoutValues(j.ops)
 	}
+	own, large := c.results, len(res.readings.bytes) >= messageBytes
+	if large {
+		c.results = append(d.large, own...)
+	}
 	c.results = appendFitting(c.results, j, res)
 	if log := d.rowLogs[c.peer]; log != nil {
 		log.answered(j, len(c.results)-before)
 	}
-	c.sendIfFull()
+	if !large {
+		c.sendIfFull()
+		return
+	}
+	d.large = emptied(c.results, largeSpare)
+	d.send(c)
+	c.results = own[:0]
 }
 
 // makeRoom comes before a result that must be sent by a time.
@@ -197,7 +208,7 @@ func (d *Desk) send(c *caller) {
 	msg = appendFloorChange(appendChange(msg, c.told.listed, now.listed), c.told.under, now.under)
 	msg = append(f.appendLeads(f.allowance.append(msg), &c.leads), c.results...)
 	f.Links.SendBy(c.peer, link.Write, c.packer.seal(msg, wire.KindPackedResults, c.thin), c.sendBy)
-	c.told, c.results, d.msg = now, emptied(c.results, 2*messageBytes), emptied(msg, 2*messageBytes)
+	c.told, c.results, d.msg = now, emptied(c.results, 2*messageBytes), emptied(msg, largeSpare)
 }
 
 // LinkDown forgets a peer.

@@ -16,6 +16,8 @@ const (
 	spareJobs  = 256
 	spareKeys  = 64
 	spareBytes = 4 << 10
+	// largeSpare bounds the few buffers that a node has only one of, or that the collector takes when they are idle.
+	largeSpare = 256 << 10
 )
 
 // A job is a read or a write on its way through a Front. Nothing may use it after Front.end.

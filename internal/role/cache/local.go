@@ -123,6 +123,7 @@ type lookup struct {
 	loan  store.Loan
 	maker record.ReadingMaker
 	found []byte
+	keys  [][]byte // see prefetch
 }
 
 // prefetch lets the waits for memory of the newest few reads overlap. One read has too few keys for that.
@@ -131,7 +132,7 @@ func (f *Front) prefetch(jobs []*job) {
 	if f.source.Node != f.ID || !f.source.Whole || len(jobs) < 2 {
 		return
 	}
-	keys := make([][]byte, 0, mostKeys)
+	keys := f.lookup.keys
 	for _, j := range slices.Backward(jobs) {
 		if j.prefetched || len(keys)+len(j.keys) > mostKeys {
 			break
@@ -143,6 +144,8 @@ func (f *Front) prefetch(jobs []*job) {
 	if len(keys) > 0 {
 		f.Replica.Store().PrefetchReads(keys)
 	}
+	clear(keys)
+	f.lookup.keys = keys[:0]
 }
 
 // statesOf gives a result with the states of j's keys, or a bare one. It is valid until the next call.
@@ -160,7 +163,7 @@ func (f *Front) statesOf(j *job) (res result) {
 		}
 		res.readings.add(l.maker.Of(state))
 	}
-	if l.found = res.readings.bytes; size > 4*messageBytes {
+	if l.found = res.readings.bytes; size > largeSpare {
 		*l = lookup{}
 	}
 	f.budget.charge(j, len(j.keys)+size/bytesPerWork)

@@ -184,7 +184,9 @@ func readResult(r *wire.Reader, last *order.Outcome) (id uint64, res result) {
 		res.Fate, res.readings = order.Saved, readReadings(r)
 		return id, res
 	}
-	r.Own()
+	if res.Fate != order.Saved {
+		r.Own()
+	}
 	if byte(res.Fate) == givesRows {
 		return id, result{rows: append([]byte{}, r.Bytes()...)}
 	}
@@ -201,14 +203,19 @@ func readResult(r *wire.Reader, last *order.Outcome) (id uint64, res result) {
 		return id, res
 	}
 	if res.Results = wire.ReadList(r, record.ReadResult); res.Results != nil {
+		for i := range res.Results {
+			res.Results[i].Old = slices.Clone(res.Results[i].Old)
+		}
 		res.Epoch, res.Host, res.Standby = readName(r, &last.Epoch), readName(r, &last.Host), readName(r, &last.Standby)
 	} else {
+		r.Own()
 		res.spared, res.found = frontier.Read(r), wire.ReadList(r, collection.ReadFound)
 	}
 	if res.dated = r.Bool(); res.dated {
 		res.held = frontier.Read(r)
 	}
 	if res.bare = r.Bool(); res.bare {
+		r.Own()
 		res.values = wire.ReadList(r, func(r *wire.Reader) store.Info {
 			return store.Info{Type: record.Type(r.Byte()) % record.Types, Exists: r.Bool(), Value: r.Bytes(), Deadline: r.Int()}
 		})

@@ -69,7 +69,7 @@ func (r *Read) answer(res *result) Answer {
 		return Answer{Infos: res.complete(res.values)}
 	}
 	infos, values := slices.Grow(r.infos, res.readings.count), slices.Grow(r.values, len(res.readings.bytes))
-	r.infos, r.values = emptied(infos, spareKeys), emptied(values, 2*spareBytes)
+	r.infos, r.values = emptied(infos, spareKeys), emptied(values, largeSpare)
 	for i, reading := range res.readings.all {
 		if i == len(r.Keys) { // see askForRows
 			break

@@ -14,6 +14,7 @@ type served struct {
 	limit      int // bytes in a generation
 	young, old generation
 	maker      record.ReadingMaker
+	coder      record.Coder      // see liveIn
 	oldSeen    frontier.Frontier // covers the old generation
 	oldTime    int64             // the mesh time when it was closed
 

@@ -139,12 +139,12 @@ func (f *Front) noteTraces(now time.Duration, j *job, res *result, seen frontier
 		switch key := j.keys[i]; {
 		case record.IsRow(key):
 			if open != nil {
-				open, live = nil, liveIn(open)
+				open, live = nil, f.served.liveIn(open)
 			}
 			f.noteTrace(res, key, trace{records: live})
 			continue
 		case j.showsOtherRows(i):
-			f.noteTrace(res, key, traceOfRows(liveIn(reading), seen, lost))
+			f.noteTrace(res, key, traceOfRows(f.served.liveIn(reading), seen, lost))
 		case j.ops != nil && j.ops[i].Kind == record.Guard:
 			if done, ran := record.DoneBy(j.ops[i], res.Results[i:], f.MeshTime(now)); ran {
 				f.noteTrace(res, key, trace{seen.Minus(f.fallback()), done.Append(nil)})
@@ -175,11 +175,11 @@ func (f *Front) noteTrace(res *result, key []byte, t trace) {
 }
 
 // liveIn is the records whose rows a key shows.
-func liveIn(r record.Reading) frontier.Frontier {
+func (s *served) liveIn(r record.Reading) frontier.Frontier {
 	if value, exists, _, _ := r.Value(); exists && !record.MayBeHead(value) {
 		return nil
 	}
-	return r.State().Live()
+	return slices.Clone(r.Lend(&s.coder).Live())
 }
 
 // rowFloor is the records that a source must hold, so that a write misses no row that this node has shown.
@@ -206,7 +206,7 @@ func (f *Front) rememberedRows(key []byte, held frontier.Frontier) frontier.Fron
 	if reading == nil {
 		return nil
 	}
-	live, g := liveIn(reading).Intersect(*f.seen.Load()), &f.gifts
+	live, g := f.served.liveIn(reading).Intersect(*f.seen.Load()), &f.gifts
 	if len(live.Intersect(g.givenOf)) > 0 && !held.Covers(live) {
 		return live.Minus(g.givenOf).Union(g.givenIn)
 	}

@@ -16,12 +16,13 @@ var nodeIP = [4]byte{127, 0, 0, 1}
 
 // socket is one advertised address.
 type socket struct {
-	fd         int // -1 once closed
-	addr       netip.AddrPort
-	node, link int
-	generation int
-	lastLeft   time.Duration // when its newest packet leaves the queues; its worker's alone
-	finalDrops uint64
+	fd          int // -1 once closed
+	addr        netip.AddrPort
+	node, link  int
+	generation  int
+	lastLeft    time.Duration // when its newest packet leaves the queues; its worker's alone
+	lastCrossed time.Duration // the same for its own site's LAN, after a link
+	finalDrops  uint64
 }
 
 func listen(addr netip.AddrPort) (int, error) {

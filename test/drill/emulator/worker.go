@@ -195,7 +195,8 @@ func (w *worker) deliverDue() {
 		case p.crossing:
 			var queued time.Duration
 			if queued, f = w.emulator.network.Arrive(now, p.route(), len(p.data)); f == netmodel.Passed {
-				p.crossing, p.due = false, p.due+queued // so it is late once, not twice
+				p.to.lastCrossed = max(p.to.lastCrossed, p.due+queued) // from when it was due, so it is late only once
+				p.crossing, p.due = false, p.to.lastCrossed
 				w.schedule(p)
 				continue
 			}

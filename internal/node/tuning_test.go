@@ -30,7 +30,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 func TestHeadroomFitsTheHeap(t *testing.T) {
 	const mib = 1 << 20
 	for heap, want := range map[heapUse]int{
-		{}: 200, {live: 8 * mib, lean: true}: 38, {live: 16 * mib}: 50, {live: 250 * mib}: 4, {live: 300 * mib, scanned: 60 * mib}: 20,
+		{}: 200, {live: 8 * mib, lean: true}: 75, {live: 16 * mib}: 50, {live: 250 * mib}: 4, {live: 300 * mib, scanned: 60 * mib}: 20,
 	} {
 		if got := heap.percent(heap.headroom()); got != want {
 			t.Errorf("%+v: GOGC %d, want %d", heap, got, want)

@@ -4,7 +4,7 @@
 
 **The wish** was that whatever was born and died after a node left could go at once. That is wrong for any key that has a name. The absent site can `SET lock` without ever having heard of ours, and our later `DEL` must beat that (`TestAMarkerWaitsForAnAbsentSiteThatNeverHadItsKey`). No store of a fixed size [can answer that exactly](freed-keys-of-a-written-off-site.md), and a node that is off looks like a site that is cut off and writing.
 
-It is right for a stream's entry. A host makes its ID, and no command writes the row of an ID that its island lacks. The same goes for the entry's delivery to a group.
+It is right for a stream's entry. A host makes its ID, and no command writes the row of an ID that its island lacks. The same goes for the entry's delivery to a group, and for a [list's item](lists.md).
 
 ## The rule
 
@@ -34,7 +34,7 @@ Partial rounds wait until such markers are a thirty-second of the store, or 1,00
 
 ## Left
 
-- Keys, fields, members and list items wait as before. So do the rows of a stream that was deleted whole, restored or copied.
+- Keys, fields and members wait as before, and so does a list's item that was set, copied, restored or deleted with its list. So do the rows of a stream that was deleted whole, restored or copied.
 - An entry that the absent node had stays a marker, and so does one from the first quarter second of each log.
 - So does a delivery that is acknowledged after its entry's marker has gone.
 - A site that restores a backup can name an entry that it was never told of. The restore then stands, though a later trim had removed that entry.

@@ -42,6 +42,15 @@ func tagOf(side byte, w record.Write) string {
 	return string(tag)
 }
 
+// MadeBy reports whether the record at dot has made a place. If not, its item has been set, copied or restored since.
+func MadeBy(place string, dot frontier.Dot) bool {
+	if len(place) < tagBytes {
+		return false
+	}
+	tag := place[len(place)-tagBytes:]
+	return tag[0] != numberedSide && tag[1+stampDigits:] == tagOf(tag[0], record.Write{Dot: dot})[1+stampDigits:]
+}
+
 // NumberedPlace is for an item that comes from a file or from Redis. Later pushes go on either side of all those.
 func NumberedPlace(n uint64) string {
 	return tagOf(numberedSide, record.Write{Stamp: int64(n >> 48), Dot: frontier.Dot{Seq: n}})

@@ -7,7 +7,7 @@ import (
 )
 
 // Any node can write a key by its name, and only the marker tells whether that write was before a delete. So those wait for absent nodes.
-// But nobody can name a stream's entry without having been told of it. The marker of one, or of its delivery, names the write that added it.
+// But nobody can name a stream's entry or a list's item without having been told of it. The marker of one, or of its delivery, names the write that added it.
 // It may go once each node either was never told of that, or has been heard with the marker.
 //
 // The floor cannot rise meanwhile, so its Partial stands in for such markers. That has no times, since a row has no version.

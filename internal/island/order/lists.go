@@ -2,6 +2,7 @@ package order
 
 import (
 	"atoll/internal/data/collection"
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 )
@@ -87,4 +88,14 @@ func (s *sequencer) placeItems(st *step, p collection.Push, list *collection.Ind
 
 func (s *sequencer) putItem(st *step, place string, item []byte) {
 	s.moveRow(&step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeList, st.op.Key, place), Value: item}, writer: st.writer})
+}
+
+// birthOfItem is birthOfEntry for a list. Nobody can name a place without having been told of its push.
+func (s *sequencer) birthOfItem(row []byte, place string) frontier.Dot {
+	if s.store.Absences().HasClaims() {
+		if birth := s.state(&step{op: record.Op{Key: row}}).Birth(); collection.MadeBy(place, birth) {
+			return birth
+		}
+	}
+	return frontier.Dot{}
 }

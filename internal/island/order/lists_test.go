@@ -216,6 +216,50 @@ func TestAQueueThatIsFilledAndEmptiedStaysSmall(t *testing.T) {
 	}
 }
 
+// Two sets of islands play one history, and only one of them frees markers.
+func TestFreeingUnseenItemsChangesNoList(t *testing.T) {
+	t.Parallel()
+	dropped := 0
+	for seed := range *histories / 10 {
+		r := rand.New(rand.NewPCG(seed, 60))
+		worlds := []*unseenWorld{newUnseenWorld(nil), newUnseenWorld(func(honest record.Absentee) record.Absentee { return honest })}
+		for turn := range 80 {
+			at, from, kind, edit := r.IntN(4)*r.IntN(2), r.IntN(4), r.IntN(8), r.Uint64()
+			keys, _, _ := worlds[1].sites[at].store.Freeable(0, 1000, worlds[1].holders(at))
+			var lists [2][]string
+			for i, w := range worlds {
+				s := w.sites[at].site
+				if turn == 0 { // the stream that they begin with
+					for _, other := range w.sites {
+						other.do(record.Op{Kind: record.Del, Key: mergedKey})
+					}
+				}
+				switch {
+				case kind == 0:
+					w.fetch(at, from)
+				case kind == 1:
+					w.free(at, keys)
+				case kind == 2:
+					s.do(insertOf(collection.Over, 0, "set")...)
+				case kind == 3:
+					w.oldDisk.takeParcel(w.sites[0])
+					s = w.oldDisk.site
+				default:
+					(&lister{site: s}).edit(rand.New(rand.NewPCG(edit, 0)), s.items(), fmt.Sprint(turn))
+				}
+				lists[i] = s.items()
+			}
+			if !slices.Equal(lists[0], lists[1]) {
+				t.Fatalf("seed %d, turn %d: the list has %v, and with its markers %v", seed, turn, lists[1], lists[0])
+			}
+		}
+		dropped += worlds[0].sites[0].store.Stats().Tombstones - worlds[1].sites[0].store.Stats().Tombstones
+	}
+	if t.Log(dropped); dropped < int(*histories/10) {
+		t.Errorf("only %d rows were dropped", dropped)
+	}
+}
+
 // try is one of a blocked client's. It gives the items, and keeps the client's place.
 func (s *site) try(w *collection.Waiter, count int64) string {
 	op := popOf(false, count)

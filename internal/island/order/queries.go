@@ -196,6 +196,10 @@ func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, mem
 	s.openRows(&step{op: open, writer: st.writer, completed: st.completed})
 	for i := 0; i < len(members) && !s.turns.late && !s.overflows(); i++ {
 		op := record.Op{Kind: kind, Key: record.AppendRowKey(nil, open.Opens(), open.Key, members[i].Name), Value: members[i].RowValue(open.Opens())}
+		if kind == record.Del && open.Opens() == record.TypeList {
+			s.opened.birth = s.birthOfItem(op.Key, members[i].Name)
+		}
 		s.moveRow(&step{op: op, writer: st.writer, unnamed: kind == record.Set})
+		s.opened.birth = frontier.Dot{}
 	}
 }

@@ -24,7 +24,7 @@ type editing struct {
 	stamp int64
 	edit  record.Edit
 
-	birth          frontier.Dot // of the entry whose row, or delivery, that command is removing; see record/unseen.go
+	birth          frontier.Dot // of the item, or the entry whose row or delivery, that command is removing; see record/unseen.go
 	byCommand      bool         // of a stream, which chooses how its rows merge
 	changed, added bool
 	event          record.Event // of the last row that has changed

@@ -13,8 +13,14 @@ The list has the latest 16. Those from before all nodes were last heard are repl
 | Excuse every ID from before the floor's time | The floor rises only while keys wait to be freed, and an app can date its own entries |
 | List each run as it is written | Exact after merges too, but every `XADD` of a stream that has never ended would carry the list |
 
+**A second cause** showed once a reader went from site to site at random. A stream that was made again began its first run at the present, so any older ID passed for one of a forgotten run. It now begins at the end of the last stream. That took the histories with a silent repeat from 28 in 3,000 to 2 in 20,000.
+
+**Left.** In those two, the reader goes on from a deleted stream to entries that a third island had added without word of the `DEL`. It then crosses to an island that has both, and has not heard of it either. There its ID is that of any reader of the third island, so that node cannot tell (`TestOpenAReaderThatCrossesTwiceGetsADeletedEntryAgain`).
+
+The first node could warn every reader that goes on to such entries while a node is away. [That patch](reader-crossed-to-an-ended-stream.patch) had no repeat in 13,000 histories. But it warned 61 of the 306 readers below, which never left their sites, and a stock client stops at that error. **It is a trade,** and I did not take it.
+
 **Cost.** While a node is away, each write of a stream that was made again has up to 11 bytes more for each listed run.
 
 A side's own reader can be warned needlessly: if it is over 16 runs behind, or its ID is from a join that another island's `DEL` has taken. In 51 random histories of three sites that delete and merge all the time, 13 of 306 such readers were. With a list of 64, one was. Going on from `0` gives them just what they got in silence before.
 
-**Tests.** `TestAReaderThatCrossesToASideWhoseStreamHasEndedIsWarned` and `TestAReaderThatIsManyStreamsBehindIsWarnedOnlyInASplit`. `TestEveryReaderGetsEveryEntryOfAStream` now allows that one warning, for a few readers, in histories with a `DEL`.
+**Tests.** `TestAReaderThatCrossesToASideWhoseStreamHasEndedIsWarned` and `TestAReaderThatIsManyStreamsBehindIsWarnedOnlyInASplit`. `TestAReaderThatGoesFromSiteToSiteGetsNoEntryAgainInSilence` has the random histories. `TestEveryReaderGetsEveryEntryOfAStream` no longer excuses a silent repeat after a `DEL`, and now allows that one warning, for a few readers, in histories with a `DEL`.

@@ -1,6 +1,6 @@
 # The wrong answers that are left
 
-Seven are still listed. This says what stands in the way of each, and which may belong under "What no store can know". A second reader has yet to check those. Each has a test that is expected to fail, but for the conversion, whose test counts its differences.
+Eight are still listed. This says what stands in the way of each, and which may belong under "What no store can know". A second reader has yet to check those. Each has a test that is expected to fail, but for the conversion, whose test counts its differences.
 
 ## A million IDs in one split
 
@@ -45,6 +45,15 @@ The other shapes of that line are no pair. A keeper could offer its keys' states
 |---|---|
 | Mark each last `SET` so that it yields to later increments, in the join | A keeper cannot tell which were unshared, so each power cut would rewrite seconds of writes. They would also yield to an island that had really split off |
 | Restore the count after the merge | 100 would show on b's side for a second, and a busy counter would build on it |
+
+## A stream's reader that crosses twice
+
+Site b has entries 1 and 2, which islands a and c added apart. A reader brings the ID of 2 to b.
+
+1. It has read only at c, and must get 1.
+2. It had 1 at a, which then deleted it and merged with c. It must not get 1 again.
+
+Site b has had the same packets. Site a could have warned it, which is [a trade](../bugs/reader-crossed-to-an-ended-stream.md).
 
 ## Wrong clocks
 

@@ -273,7 +273,7 @@ func (s *stream) locate(cursor ID) (_ ID, isPlace, isSure bool) {
 		return cursor, false, true
 	}
 	last, known := s.lastOf(cursor.tag())
-	ended := int64(cursor.ms) <= s.EndedAt
+	ended := int64(cursor.ms) <= s.EndedAt || s.Ended.Has(cursor.asEnd())
 	switch {
 	case !s.whole() && (known || s.mintedHere(cursor)): // its run may be on its way
 		return cursor, true, true

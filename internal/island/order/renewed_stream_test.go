@@ -198,3 +198,70 @@ func TestAReaderThatIsManyStreamsBehindIsWarnedOnlyInASplit(t *testing.T) {
 		t.Errorf("it gets %v, and in a split %v", got, inSplit)
 	}
 }
+
+func TestAReaderThatGoesFromSiteToSiteGetsNoEntryAgainInSilence(t *testing.T) {
+	t.Parallel()
+	seeds := []uint64{85, 386, 678, 717} // its ID is from between one stream's end and the next one's birth
+	for seed := range *histories / 15 {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		r, sites, reader, story := rand.New(rand.NewPCG(seed, 7)), newLogSites(3), follower{got: map[string]int{}}, []string{}
+		for n := 0; n < 24 && !reader.warned; n++ {
+			i, step := r.IntN(3), []string{"adds", "adds", "adds", "is read", "is read", "merges", "deletes", "expires", "trims"}[r.IntN(9)]
+			switch s := sites[i]; step {
+			case "adds":
+				s.write("XADD k * n %d", n)
+			case "is read":
+				reader.read(s, r.IntN(3))
+			case "merges":
+				other := r.IntN(3)
+				s.merge(sites[other].site)
+				s.tidy()
+				step = fmt.Sprint(step, " ", other)
+			case "deletes":
+				s.do(record.Op{Kind: record.Del, Key: mergedKey})
+			case "expires":
+				s.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
+			case "trims":
+				s.write("XTRIM k MAXLEN %d", r.IntN(2))
+			}
+			story = append(story, fmt.Sprint(i, " ", step))
+		}
+		for range 2 {
+			sites[0].merge(sites[1].site)
+			sites[0].merge(sites[2].site)
+			sites[0].tidy()
+		}
+		for !reader.warned && reader.read(sites[0], 0) {
+		}
+		missed := 0
+		for _, value := range sites[0].entries() {
+			missed += bit(reader.got[value] == 0 && !reader.warned)
+		}
+		if reader.repeatedInSilence || missed > 0 {
+			t.Errorf("seed %d: the reader got %v and missed %d, after %s", seed, reader.got, missed, strings.Join(story, "; "))
+		}
+	}
+}
+
+// This is an expected failure; see docs/known-issues.md. To the last site, the reader looks like one that has only had the second entry.
+func TestOpenAReaderThatCrossesTwiceGetsADeletedEntryAgain(t *testing.T) {
+	sites, reader := newLogSites(3), follower{got: map[string]int{}}
+	deleter, unaware, third := sites[0], sites[1], sites[2]
+	deleter.write("XADD k * n first")
+	reader.read(deleter, 0)
+	third.write("XADD k * n second")
+	unaware.merge(deleter.site)
+	unaware.merge(third.site)
+	unaware.tidy()
+	deleter.do(record.Op{Kind: record.Del, Key: mergedKey})
+	deleter.merge(third.site)
+	deleter.tidy()
+	reader.read(deleter, 0)
+	if reader.read(unaware, 0); reader.repeatedInSilence && reader.got["second"] == 1 {
+		t.Log("expected failure: it got", reader.got)
+	} else {
+		t.Errorf("it got %v; it was warned: %v", reader.got, reader.warned)
+	}
+}

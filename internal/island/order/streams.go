@@ -151,9 +151,8 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		rows.Merging = s.now < s.lanesUntil
 		rows.Loose = st.holding != nil || s.store.IsLoose(key)
 	}
-	if len(head.Past()) == 0 { // any earlier stream has been freed
-		rows.Since = min(rows.Since, uint64(max(s.turns.under.Times[0], 0)))
-	}
+	// An earlier stream is in the head, or has been freed. Any later ID that is unknown here is another island's.
+	rows.Since = min(rows.Since, uint64(max(s.turns.under.Times[0], head.StreamEndedAt(), 0)))
 	rows.Behind, rows.Removable, rows.Earlier = w == merging, s.removable(key), s.streamGave
 	if rows.Behind {
 		coming, away := s.lacked(key, &head)

@@ -255,7 +255,7 @@ func TestEveryReaderGetsEveryEntryOfAStream(t *testing.T) {
 			if stays && (f.warned || slices.Max(slices.AppendSeq([]int{1}, maps.Values(f.got))) > 1 || f.fell && !removes && !deletes) {
 				t.Fatalf("seed %d: reader %d got %v; its IDs fell: %v; it was warned: %v", seed, i, f.got, f.fell, f.warned)
 			}
-			if f.repeatedInSilence && !removes && !deletes {
+			if f.repeatedInSilence && !removes {
 				t.Fatalf("seed %d: reader %d got %v, with no error", seed, i, f.got)
 			}
 		}

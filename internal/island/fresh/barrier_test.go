@@ -295,3 +295,21 @@ func TestACopyHasNoLagToShowWhileItsDebtIsBack(t *testing.T) {
 		t.Error("in the merge it must keep up only once it has paid")
 	}
 }
+
+func TestAFloodOfProofsLeavesFewEntriesAndDatesNoCopyLate(t *testing.T) {
+	g := newRig(t)
+	const gap, count = 100 * time.Microsecond, 15_000
+	began := g.now
+	for i := range uint64(count) {
+		g.now, g.holds = g.now+gap, upTo(1, 11+i)
+		g.Add(g.now, g.proof())
+	}
+	if len(g.young) > 300 || g.AsOf(g.holds) != g.now {
+		t.Errorf("%d entries, and a whole copy is as of %v ago", len(g.young), g.now-g.AsOf(g.holds))
+	}
+	for had := range uint64(count) {
+		if early := began + time.Duration(had)*gap - g.AsOf(upTo(1, 10+had)); early < 0 || early > youngGrain {
+			t.Fatalf("a copy with %d of them is dated %v early", had, early)
+		}
+	}
+}

@@ -44,10 +44,16 @@ func (b *Barrier) name(at time.Duration, records frontier.Frontier) {
 	}
 	if b.named = b.named.Union(records); at == never {
 		b.due = b.due.Union(records.Minus(b.exempt))
+	} else if last := len(b.young) - 1; last >= manyYoung && at >= b.young[last].at && at-b.young[last].at < youngGrain {
+		b.young[last].records = b.young[last].records.Union(records)
 	} else {
 		b.young = append(b.young, dated{at, records})
 	}
 }
+
+// Wishes can bring thousands of proofs a second, and each looks through all the young records.
+// So past manyYoung entries, records share the date of those named just before, which errs on the early side.
+const manyYoung, youngGrain = 64, 10 * time.Millisecond
 
 // excuse takes records from across a real split, and those of them that strangers bring.
 // A node that had no whole island of its own has no other side. And while a rival from a short

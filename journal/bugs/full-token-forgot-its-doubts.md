@@ -12,6 +12,8 @@
 | Refuse whenever the old node is away | One crash would stop a busy Go client until that node came back. But a write is on two disks, so one absent node has none to itself |
 | **Refuse past 1,024, while two or more nodes are away** | Chosen |
 
-**Cost.** A token that has had so many doubts takes up to 14 KB, where it took 2. A Go client is one session. If it has over 500 writes on their way when its node dies, and another node is away too, it can only `SET` until one is back. It could keep the dropped names itself, and hand each to its node ahead of that key's next write. That is not built.
+**Cost.** A token that has had so many doubts takes up to 20 KB, where it took 2.6. A Go client gets it with each reply, and writing and reading it takes 470 µs for 42 on a crowded machine. So once no node is away, a node puts a long token's old doubts under the one floor too. That needs no proof, since the host checks the floor at each write. With a node that stays away, the token stays long.
+
+A Go client is one session. If it has over 500 writes on their way when its node dies, and another node is away too, it can only `SET` until one is back. It could keep the dropped names itself, and hand each to its node ahead of that key's next write. That is not built.
 
 **Tests.** `TestNoNumberOfLaterDoubtsLetsAWriteUndoItsSessionsNext`, and the overfull client of `TestAPutInDoubtRunsInNoOtherIsland`.

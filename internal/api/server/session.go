@@ -169,6 +169,9 @@ func (c *conn) token(args [][]byte) {
 	}
 	meshTime := c.server.backend.MeshTime(c.now)
 	taken = taken.Aged(meshTime).UsedAt(uint32(c.server.cfg.Node), process, meshTime)
+	if taken.IsLong() && c.server.isAllHere() {
+		taken = taken.Settled(meshTime - session.MaxLife.Milliseconds())
+	}
 	taken = c.sealed(taken)
 	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
 	if err != nil {
@@ -179,6 +182,11 @@ func (c *conn) token(args [][]byte) {
 	c.resumed, c.meshName = c.resumed || len(args) == 2, mesh
 	c.firstRead.spared = len(taken.There)+len(taken.Elsewhere) > 0
 	c.out.Bulk(token)
+}
+
+func (s *Server) isAllHere() bool {
+	mesh := s.backend.Status()
+	return mesh.Absent == 0 && !mesh.Merging
 }
 
 // tokenIfLost sets a ceiling for the connection's next writes, and gives a token whose

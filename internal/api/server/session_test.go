@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -257,5 +258,25 @@ func TestResetDropsACeilingAndATokenThatIsRefused(t *testing.T) {
 	f.stall()
 	if turn := f.refuseAsLate(c, "SET a 1"); turn.Ceiling != 0 {
 		t.Errorf("the turn is %+v", turn)
+	}
+}
+
+func TestALongTokenGivesUpItsOldDoubtsOnceAllIsMerged(t *testing.T) {
+	f := start(t, Config{})
+	f.lead.Store(1e9)
+	now := f.MeshTime(f.Now())
+	long := session.Token{ID: 1}.Attempted([]byte("recent"), now)
+	for i := range int64(500) {
+		long = long.Attempted(fmt.Append(nil, i), 1000+i)
+	}
+	for merging, want := range map[bool]int{true: 501, false: 2} {
+		f.merging.Store(merging)
+		c := f.dial()
+		c.send("ATOLL.SESSION " + string(long.Text(0)))
+		given, _, err := session.Parse([]byte(c.reply()))
+		kept := long.Join(given).Overwrites // as a Go client has it
+		if err != nil || len(kept) != want || kept.Of([]byte("recent")) != now || max(kept.Unnamed(), kept.Of([]byte("499"))) != 1499 {
+			t.Errorf("in a merge: %v; it keeps %d floors, and %d for the rest: %v", merging, len(kept), kept.Unnamed(), err)
+		}
 	}
 }

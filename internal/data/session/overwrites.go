@@ -13,7 +13,8 @@ import (
 type Overwrites Floors
 
 // maxOverwrites is how many a token names. Past that the lower half go, and leave only one floor; see Unnamed.
-const maxOverwrites = 1024
+// A Go client gets its token with each reply, so one with over fewOverwrites also gives up those that are settled.
+const fewOverwrites, maxOverwrites = 128, 1024
 
 // unnamedHash is that floor's name. Those below it are the seal's.
 const unnamedHash = otherSealHalf + 1
@@ -50,12 +51,35 @@ func (o Overwrites) With(key []byte, floor int64) Overwrites {
 
 func (t *Token) addOverwrites(more ...KeyFloor) {
 	all := Floors(t.Overwrites).with(more...)
-	if t.Overwrites = Overwrites(all); len(all) <= maxOverwrites {
-		return
+	if t.Overwrites = Overwrites(all); len(all) > maxOverwrites {
+		byFloor := slices.SortedFunc(slices.Values(all), func(a, b KeyFloor) int { return cmp.Compare(b.Floor, a.Floor) })
+		t.Overwrites = t.Overwrites.unnamedUpTo(byFloor[maxOverwrites/2].Floor)
+	} else if t.IsLong() { // another copy may have given some up
+		t.Overwrites = t.Overwrites.unnamedUpTo(t.Overwrites.Unnamed())
 	}
-	byFloor := slices.SortedFunc(slices.Values(all), func(a, b KeyFloor) int { return cmp.Compare(b.Floor, a.Floor) })
-	dropped := max(byFloor[maxOverwrites/2].Floor, t.Overwrites.Unnamed())
-	t.Overwrites = Overwrites(all.above(dropped)).WithUnnamed(dropped)
+}
+
+// unnamedUpTo leaves one floor in the place of all those up to a time.
+func (o Overwrites) unnamedUpTo(time int64) Overwrites {
+	var highest int64
+	for _, k := range o {
+		if k.Floor <= time && k.Key != unnamedHash {
+			highest = max(highest, k.Floor)
+		}
+	}
+	if highest == 0 {
+		return o
+	}
+	return Overwrites(Floors(o).above(highest)).WithUnnamed(max(highest, o.Unnamed()))
+}
+
+// IsLong reports whether Settled can make t shorter.
+func (t Token) IsLong() bool { return len(t.Overwrites) > fewOverwrites }
+
+// Settled is t once the writes up to a time seem to have turned up, if they ever will. A host still checks that.
+func (t Token) Settled(upTo int64) Token {
+	t.Overwrites = t.Overwrites.unnamedUpTo(upTo)
+	return t
 }
 
 // Attempted names an ID, by its key, whose attempt is in doubt and below a floor. Another island can then tell its resend from a first attempt.

@@ -34,6 +34,8 @@ The host's lines are in memory, and a wrong one costs only a wait or a turn. The
 
 A line that is strictly served one by one would give one job for each round trip of its farthest client. So those ahead have the first pick for 0.1 s, and after that only have items kept for them. Newcomers skip the first rule, or busy workers would keep each other in a queue.
 
+At first each try gave its client the first pick anew. A burst of 192 jobs for as many clients on four nodes, across 60 ms, then took 1.16 s. Without that it took 0.58 s (one run each, on a crowded machine).
+
 I also thought of letting the third in line take the third item at once. A client of a crashed node would then pin the oldest item while later ones pass, and a single worker would get its jobs out of order.
 
 A client can close while its pop is on its way. The node then sends the reply's first byte, as it does for other writes, which tells a closed client from one that has only closed its sending side. It puts the item back under its old name.
@@ -49,3 +51,24 @@ Six workers on three nodes took 2,864 jobs through six faults. Seven were lost, 
 | The host remembers each connection's last job, and the node asks for it and puts it back | Chosen. It costs no write unless there is a doubt, and lasts until the host's process ends. The node asks each new host, until the mesh has been whole for a minute. |
 
 At first the client got the `UNCERTAIN`, and a `TRYAGAIN` if its time ran out in an election. An idle Celery worker then ended in every split, since it polls each second and takes any error reply for fatal. A pop that is undone has taken nothing, so it now goes on waiting. The price is that the loss which is left, when the host is gone too, shows only in the node's log.
+
+## Cost
+
+`BenchmarkQueue` times a host's and a store's work on a push and a pop of 100 bytes, each in a batch of its own. These are three runs on a crowded machine, so only a run's ratios count.
+
+| Items in the list | µs | Allocations |
+|---|---|---|
+| None, so each push begins a life | 236, 239, 120 | 269 |
+| 10 | 128, 136, 48 | 125 |
+| 1,000 | 128, 135, 64 | 133 |
+| 1,000,000 | 141, 108, 67 | 133 |
+
+The floor is two writes of a row and a head, about what two `HSET`s take. It has not been profiled or tuned. An idle queue pays double, for the lives in its head.
+
+On real processes with one node dead, 232,000 jobs went through a queue in 70 s. The store stayed between 1.9 and 2.5 MiB, since popped places are [freed while nodes are away](freeing-while-nodes-are-away.md).
+
+## Left
+
+- A blocked pop's job is lost if its answer and its host are both lost. So is that of a plain `LPOP` that ends `UNCERTAIN`.
+- In a merge, pops of a large list wait until the host and the app's site have its rows. With 33,000 items, 5,000 pushes on each side and 60 ms, blocked pops waited up to 1.75 s. A pop needs only one end, so it could ask for just that.
+- A list that is turned in one island and popped in another keeps that item.

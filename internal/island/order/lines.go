@@ -36,12 +36,12 @@ type lineKey struct {
 }
 
 type inLine struct {
-	id, call uint64
-	since    int64
-	count    int64 // of the members that it takes at once
-	keys     []lineKey
-	until    time.Duration
-	passedAt time.Duration // when a later client first came for a member that was there for this one, or 0
+	id, call       uint64
+	since          int64
+	count          int64 // of the members that it takes at once
+	keys           []lineKey
+	until, triedAt time.Duration
+	passedAt       time.Duration // when a later client first came for a member that was there for this one, or 0
 }
 
 func (a *inLine) compare(b *inLine) int {
@@ -95,7 +95,7 @@ func (l *lines) spare(now time.Duration, key lineKey, own *inLine, members int64
 			w.passedAt = 0
 		} else {
 			w.passedAt, spare = cmp.Or(w.passedAt, now), spare-w.count
-			mustWait, overdue = mustWait || now < w.passedAt+firstPick, overdue || now >= w.passedAt+turnKept
+			mustWait, overdue = mustWait || now < w.passedAt+firstPick, overdue || now >= max(w.passedAt, w.triedAt)+turnKept
 		}
 	}
 	if overdue { // its node may be gone with many clients. The others come back to their places with their next try
@@ -105,10 +105,13 @@ func (l *lines) spare(now time.Duration, key lineKey, own *inLine, members int64
 	for _, w := range ended {
 		l.leave(w.id)
 	}
-	if mustWait && hasWaited {
+	if spare <= 0 {
+		own.passedAt = 0
+		return 0
+	} else if mustWait && hasWaited {
 		return 0
 	}
-	return max(spare, 0)
+	return spare
 }
 
 func (l *lines) join(now time.Duration, key lineKey, w *collection.Waiter, count int64) *inLine {
@@ -121,7 +124,7 @@ func (l *lines) join(now time.Duration, key lineKey, w *collection.Waiter, count
 		own = &inLine{id: w.ID, call: w.Call, since: w.Since, count: count}
 		l.byID[w.ID] = own
 	}
-	if own.until, own.passedAt = now+w.For, 0; w.For == 0 {
+	if own.until, own.triedAt = now+w.For, now; w.For == 0 {
 		own.until = math.MaxInt64
 	}
 	if at, has := slices.BinarySearchFunc(l.byKey[key], own, (*inLine).compare); !has {

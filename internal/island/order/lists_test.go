@@ -308,6 +308,13 @@ func TestBlockedClientsAreServedInTurn(t *testing.T) {
 	expect(1, 1, "[c]")
 	expect(0, 1, "[d]")
 
+	begin(3, "a", "b", "c") // one that has been held back does not hold up the next anew
+	expect(2, 1, "[]")
+	s.now += firstPick - 1
+	expect(1, 1, "[]")
+	s.now++
+	expect(2, 1, "[a]")
+
 	begin(3, "a") // clients that have vanished cost one wait between them
 	expect(3, 1, "[]")
 	s.now += turnKept

@@ -5,6 +5,7 @@ import (
 
 	"atoll/internal/mesh/view"
 	"atoll/internal/role/cache"
+	"atoll/internal/storage/replica"
 )
 
 // Each site has one hot keeper, which its caches use. Its other keepers are spares, unless they have a duty. Only their own apps
@@ -40,6 +41,24 @@ func (n *Node) hotKeeper() *view.Advert {
 func (n *Node) hot(now time.Duration) bool {
 	keeper := n.hotKeeper()
 	return n.hasDuty() || now-n.askedAt < askedLately || keeper != nil && keeper.ID == n.cfg.ID
+}
+
+// A keeper on a busy feed spaces its syncs by a share of a write's way, so a client that waits for each answer is never held up.
+const (
+	hotSyncGap, spareSyncGap = 8 * time.Millisecond, 25 * time.Millisecond
+	spareLazyWait            = 50 * time.Millisecond
+)
+
+func (n *Node) spaceSyncs(now time.Duration) {
+	var s replica.Spacing
+	switch {
+	case !n.feed.Busy() || n.hasDuty() || !n.elector.Open():
+	case n.hot(now) || n.offsite.outpost:
+		s.Urgent = min(n.WriteTrip()/4, hotSyncGap)
+	default:
+		s = replica.Spacing{Urgent: min(n.WriteTrip()/2, spareSyncGap), Lazy: spareLazyWait}
+	}
+	n.replica.SpaceSyncs(now, s)
 }
 
 // trainPackets of the feed are as one event to a spare, since it gains nothing by taking them one by one.

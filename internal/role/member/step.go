@@ -35,6 +35,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepMend(now)
 	n.stepRoom()
 	n.measureWriteTrip()
+	n.spaceSyncs(now)
 	n.stepRole(now)
 	n.stepStandstill(now)
 	n.stepLastWrites(now)

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// lazyWait is how long a batch that is not urgent waits for company. It
-	// leaves 5 ms of the promised 25 for the sync.
+	// lazyWait is how long a batch that is not urgent waits for company, unless Spacing says more.
 	lazyWait = 20 * time.Millisecond
 	// maxQueueBytes bounds the batches that wait for the log, each counted
 	// with itemBytes on top. An empty queue takes a batch of any size.
@@ -33,13 +32,15 @@ func weight(b record.Batch) int { return len(b.Data) + itemBytes }
 type logState struct {
 	// queue keeps an item until it is synced. After a failure the same items
 	// are written again, so none is confirmed or shown ahead of another.
-	queue   []item
-	bytes   int
-	syncAt  time.Duration // when the items that are not being written are due
-	auditAt time.Duration
-	retry   backoff
-	most    int64   // see LimitLogs
-	file    logFile // belongs to the running job, if there is one
+	queue    []item
+	bytes    int
+	syncAt   time.Duration // when the items that are not being written are due
+	auditAt  time.Duration
+	spacing  Spacing
+	urgentAt time.Duration // when the last urgent batch was or is due
+	retry    backoff
+	most     int64   // see LimitLogs
+	file     logFile // belongs to the running job, if there is one
 	// unlisted is the synced records that the saved ledger does not name. See remind.
 	unlisted frontier.Frontier
 	unnoted  unnoted
@@ -70,7 +71,7 @@ func (l *logState) hasRoom(b record.Batch) bool {
 }
 
 // Add makes b durable and then shows it. An urgent batch is synced at once, or
-// right after the sync under way; any other within 25 ms. Add returns false if
+// right after the sync under way; any other after lazyWait. SpaceSyncs can delay both. Add returns false if
 // b is already accepted, the queue is full or the copy is bypassed.
 func (r *Replica) Add(now time.Duration, b record.Batch, urgent bool) bool {
 	if r.bypassed || r.accepted.HasRange(b.Range) || !r.log.hasRoom(b) {
@@ -107,11 +108,33 @@ func (r *Replica) Hold(now time.Duration, b record.Batch, synced func(now time.D
 func (r *Replica) enqueue(now time.Duration, it item, urgent bool) {
 	l := &r.log
 	l.queue, l.bytes = append(l.queue, it), l.bytes+weight(it.batch)
-	l.syncAt = min(l.syncAt, now+lazyWait)
-	if urgent || l.bytes >= maxGroupBytes {
+	switch {
+	case it.tail || l.bytes >= maxGroupBytes || urgent && l.spacing.Urgent == 0:
 		l.syncAt = now
 		r.stepLog(now)
+	case urgent: // the next Step starts the sync, so that the rest of a train shares it
+		if l.urgentAt < now {
+			l.urgentAt = max(now, l.urgentAt+l.spacing.Urgent)
+		}
+		l.syncAt = min(l.syncAt, l.urgentAt)
+	default:
+		l.syncAt = min(l.syncAt, now+max(lazyWait, l.spacing.Lazy))
 	}
+}
+
+// Spacing lets more batches share a sync, which takes processor time and writes several sectors however little it saves.
+type Spacing struct {
+	Urgent time.Duration // the least time between syncs for urgent batches
+	Lazy   time.Duration // how long any other waits
+}
+
+// SpaceSyncs holds until the next call. The zero Spacing also ends the waits that an earlier one began.
+func (r *Replica) SpaceSyncs(now time.Duration, s Spacing) {
+	l := &r.log
+	if s == (Spacing{}) && l.spacing != s && len(l.queue) > 0 {
+		l.syncAt = now
+	}
+	l.spacing = s
 }
 
 // never is a time that does not come.

@@ -226,9 +226,13 @@ func (c *Coder) readShares(r *wire.Reader, into *Sibling) {
 	}
 }
 
-func (a Author) append(b []byte) []byte { return a.appendHalf((a >> 16).appendHalf(b)) }
+// append puts the upper half first.
+func (a Author) append(b []byte) []byte { return wire.AppendFixed32(b, uint32(a<<16|a>>16)) }
 
-func readAuthor(r *wire.Reader) Author { return readHalf(r)<<16 | readHalf(r) }
+func readAuthor(r *wire.Reader) Author {
+	a := Author(r.Fixed32())
+	return a<<16 | a>>16
+}
 
 func (a Author) appendHalf(b []byte) []byte { return append(b, byte(a), byte(a>>8)) }
 

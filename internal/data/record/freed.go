@@ -209,7 +209,11 @@ func (f *Floor) Above(s, held State) State {
 	}
 	taken := f.OfRows()
 	gone := func(d frontier.Dot) bool { return !held.hasSeen(d) && taken.Has(d) }
-	if !slices.ContainsFunc(s.context(), gone) && !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return gone(a.Dot) }) {
+	some := slices.ContainsFunc(s.context(), gone)
+	for d := range s.Writes {
+		some = some || gone(d)
+	}
+	if !some {
 		return s
 	}
 	return stateOf(slices.DeleteFunc(slices.Clone(s.context()), func(d frontier.Dot) bool { return gone(d) && taken.HasRange(upTo(d)) }), s.WithoutSiblings(gone).siblings)

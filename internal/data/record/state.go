@@ -206,6 +206,9 @@ func (s State) Value(buf []byte) (value []byte, ok bool) {
 }
 
 func (s State) exists() bool {
+	if len(s.siblings) == 1 && !s.siblings[0].isOpaque() {
+		return s.siblings[0].exists()
+	}
 	if top := s.simpleTop(); top != nil && top.exists() {
 		return true
 	} else if s.showsHead() {

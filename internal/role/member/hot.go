@@ -45,7 +45,7 @@ func (n *Node) hot(now time.Duration) bool {
 
 // A keeper on a busy feed spaces its syncs by a share of a write's way, so a client that waits for each answer is never held up.
 const (
-	hotSyncGap, spareSyncGap = 8 * time.Millisecond, 25 * time.Millisecond
+	hotSyncGap, spareSyncGap = 6 * time.Millisecond, 25 * time.Millisecond
 	spareLazyWait            = 50 * time.Millisecond
 )
 

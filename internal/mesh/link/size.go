@@ -76,3 +76,31 @@ func (l *link) stepSize(now time.Duration) time.Duration {
 func padded(b []byte, size int) []byte {
 	return append(b, make([]byte, size-sealSize-len(b))...)
 }
+
+// Full packets differ by the few bytes of their headers. The kernel takes a run of packets in one go only if they have one size.
+// So a link that carries evenRate bytes a second, and has room, cuts or pads them to evenSize. The longest headers, which are rare, pass that.
+const (
+	evenSize, mostPadding = MaxPacket - 8, 24
+	evenRate              = 1 << 20
+)
+
+func (l *link) evens() bool {
+	return l.control.total >= evenRate && !l.control.nearlyFull(l.e.now) && l.packetSize() == MaxPacket
+}
+
+// spareHeader is the part of streamHeader that a frame of a lane's bulk does not need.
+func (l *link) spareHeader(backlog bool) int {
+	class := Feed
+	if backlog {
+		class = Backlog
+	}
+	return streamHeader - (1 + uintSize(l.out[class].sent) + 2)
+}
+
+// evened pads a packet that is nearly full.
+func (l *link) evened(b []byte) []byte {
+	if short := evenSize - sealSize - len(b); short > 0 && short <= mostPadding && l.evens() {
+		return padded(b, evenSize)
+	}
+	return b
+}

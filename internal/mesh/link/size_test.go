@@ -2,6 +2,7 @@ package link
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,27 @@ func TestLossAndDropOutsLeavePacketsLarge(t *testing.T) {
 		}
 		if strings.Contains(a.log.String(), "small packets") {
 			t.Errorf("seed %d: %s", seed, &a.log)
+		}
+	}
+}
+
+func TestTheFullPacketsOfAFastLinkHaveOneSize(t *testing.T) {
+	for name, m := range map[string]*medium{"lan": lan(), "radio": radio(), "clean radio": radio().losing(0, 0)} {
+		w, a, b := warmPair(t, 1, m)
+		f := feed(a, b, 17)
+		w.run(time.Second)
+		full, even := 0, 0
+		w.tap = func(_ *node, _ netip.AddrPort, packet []byte) {
+			if len(packet) > evenSize-mostPadding {
+				full++
+			}
+			if len(packet) == evenSize {
+				even++
+			}
+		}
+		w.run(2 * time.Second)
+		if f.finish(time.Second); full < 1000 || even < full*9/10 {
+			t.Errorf("%s: %d of %d full packets have the even size", name, even, full)
 		}
 	}
 }

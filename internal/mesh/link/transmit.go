@@ -152,7 +152,7 @@ func (l *link) drain(now time.Duration, backlog bool) time.Duration {
 			return at
 		}
 		if repairAt <= now && !lane.probing {
-			b := l.appendRepair(l.begin(), now)
+			b := l.evened(l.appendRepair(l.begin(), now))
 			l.emit(now, l.paths.current.addr, b, sent{size: wireSize(b)})
 		} else {
 			l.sendData(now, backlog)
@@ -175,17 +175,25 @@ func (l *link) sendData(now time.Duration, backlog bool) {
 	}
 	// A symbol's header is no longer than a repair's.
 	room := l.frameRoom() - len(b) - repairHeader
-	frames := l.fill(now, &p, min(room, l.packetSize()-symbolMargin))
+	most := min(room, l.packetSize()-symbolMargin)
+	bare := l.evens() && (backlog || l.rtt.short() || !l.redundant()) // if it is full, it needs no room for a repair
+	if bare {
+		most = evenSize - sealSize - len(b) + l.spareHeader(backlog)
+	}
+	frames := l.fill(now, &p, most)
 	if !backlog {
 		l.dataAt, l.turn = now, l.turn+1
 		if l.repairRides(now, room-len(frames)) {
 			b = l.appendRepair(b, now)
 		}
-		if p.symbol = l.protect(now, frames); p.symbol != 0 {
+		if !bare || len(frames) <= smallSymbol {
+			p.symbol = l.protect(now, frames)
+		}
+		if p.symbol != 0 {
 			b = wire.AppendUint(wire.AppendUint(append(b, frameSymbol), p.symbol), uint64(len(frames)))
 		}
 	}
-	b = append(b, frames...)
+	b = l.evened(append(b, frames...))
 	p.size = wireSize(b)
 	l.emit(now, l.paths.current.addr, b, p)
 }

@@ -3,6 +3,7 @@ package member
 import (
 	"time"
 
+	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/view"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/replica"
@@ -19,6 +20,11 @@ type hotKeeper struct {
 	view    *view.View
 	standby string
 	keeper  *view.Advert // nil if the site has none
+	// ahead says that it has ended a merge which this node has not, and aheadAt since when.
+	ahead   bool
+	aheadAt time.Duration
+	// through is the keeper that serves this node's apps until its own merge ends, or "".
+	through string
 }
 
 // hotKeeper may be this node.
@@ -33,6 +39,11 @@ func (n *Node) hotKeeper() *view.Advert {
 		}
 		h.view, h.standby = n.view, standby
 		h.keeper = cache.ChooseKeeper(n.view, mates, n.elector.Elected(), standby, "", nil)
+		was := h.ahead
+		h.ahead = h.keeper != nil && cache.Merging(n.view.Self) && !cache.Merging(h.keeper) && fresh.Followed(h.keeper) == fresh.Followed(n.view.Self)
+		if h.ahead && !was {
+			h.aheadAt = n.steppedAt
+		}
 	}
 	return h.keeper
 }
@@ -41,6 +52,30 @@ func (n *Node) hotKeeper() *view.Advert {
 func (n *Node) hot(now time.Duration) bool {
 	keeper := n.hotKeeper()
 	return n.hasDuty() || now-n.askedAt < askedLately || keeper != nil && keeper.ID == n.cfg.ID
+}
+
+// aheadFor outlasts the time by which two keepers' adverts of one merge may differ.
+const aheadFor = 500 * time.Millisecond
+
+// stepSpare lets a spare's apps use the hot keeper once that has ended a merge, since the spare joins its parcel much later.
+// They stay there through a further merge: the spare's copy lacks what they have been shown.
+func (n *Node) stepSpare(now time.Duration) {
+	h := &n.siteKeeper
+	if !n.whole() {
+		h.through = ""
+		return
+	}
+	if keeper := n.hotKeeper(); h.through == "" && h.ahead && now-h.aheadAt >= aheadFor && !n.hot(now) {
+		h.through = keeper.ID
+	}
+	if h.through == "" {
+		return
+	}
+	keeper := n.view.Member(h.through)
+	_, linked := n.links.Peer(h.through)
+	if !linked || keeper == nil || keeper.Cache || !cache.Fit(keeper) || !cache.Merging(n.view.Self) || n.hasDuty() {
+		h.through = ""
+	}
 }
 
 // A keeper on a busy feed spaces its syncs by a share of a write's way, so a client that waits for each answer is never held up.

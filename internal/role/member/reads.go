@@ -89,7 +89,7 @@ func (n *Node) publishStatus() {
 	k := &n.keeping
 	if n.front.Direct() {
 		s.Role, s.Settled = "keeper", (k.policy.Wanted() || n.coversForStuck()) && n.elector.Steady() && n.replica.Store().OrphanCount() == 0
-	} else if n.sentTo.Ahead && n.sentTo.Keeps {
+	} else if n.sentTo.Ahead && n.sentTo.Keeps || n.siteKeeper.through != "" {
 		s.Role = "keeper"
 	} else {
 		s.Settled = (!k.inFeed || (k.conduit || n.duty != nil && n.elector.Open() && n.elector.Steady()) && n.room.outgrown || !k.conduit && !k.policy.Wanted() && !n.whole() && n.coversForStuck()) && !k.policy.Due()

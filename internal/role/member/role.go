@@ -138,6 +138,9 @@ func (n *Node) source() cache.Source {
 	if up := n.upstream(); up.Node != "" {
 		return up
 	}
+	if hot := n.siteKeeper.through; hot != "" {
+		return cache.Source{Node: hot, Whole: true, Keeps: true}
+	}
 	if n.whole() && n.lease.CaughtUp() && !n.lease.Behind() && !n.lags() && n.replica.FillsGaps() {
 		return own
 	}

@@ -44,6 +44,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepLenders(now)
 	n.stepCarries(now)
 	n.stepOffsite(now)
+	n.stepSpare(now)
 	n.sentTo = n.sourceAt(now)
 	next = n.front.Step(now, n.sentTo, n.hopeless.Load())
 	next = min(next, n.stepWishes(now))

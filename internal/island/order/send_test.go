@@ -181,7 +181,7 @@ func TestWritesGoAtFullSpeedAfterAStall(t *testing.T) {
 
 // What is sent into a break ends uncertain. On a long path, answers are overdue only much later.
 func TestAKeeperStopsSendingWhenABusyFeedStops(t *testing.T) {
-	for gap, stops := range map[time.Duration]bool{5 * time.Millisecond: true, 300 * time.Millisecond: false} {
+	for gap, stops := range map[time.Duration]bool{5 * time.Millisecond: true, 90 * time.Millisecond: false} {
 		f := newOffice(t, 1)
 		q, sent, route := f.requester, 0, Route{Confirmed: true, RoundTrip: time.Second}
 		q.SendUp = func(_ time.Duration, msg []byte) {

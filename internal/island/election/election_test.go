@@ -110,3 +110,18 @@ func TestANodeThatKeepsFallingIllIsHeldDownForLonger(t *testing.T) {
 		t.Errorf("it is held down for %d s", holds)
 	}
 }
+
+func TestAStandbyThatDeclinesGivesTheLogBack(t *testing.T) {
+	m := newMesh(t, 2)
+	host, standby := m.node("a"), m.node("b")
+	origins := m.origins
+	host.Seal()
+	for host.following.Epoch == standby.following.Epoch { // until the enlistment is on its way
+		m.run(stepTime)
+	}
+	standby.Floor.Number, standby.highest = 50, 50 // it has answered another caller meanwhile
+	m.run(2 * time.Second)
+	if !host.Open() || host.following.Epoch.Number <= 50 || m.origins != origins {
+		t.Errorf("epoch %v has made %d more origins", host.following.Epoch, m.origins-origins)
+	}
+}

@@ -416,6 +416,7 @@ func (e *Elector) OnEnlist(now time.Duration, peer string, r *wire.Reader) error
 	}
 	// Another caller may have counted on this node's seal as the end of the run.
 	if e.tooLow(o.Epoch) || !e.mayLeaveFor(o) || o.Earlier > 0 && e.toldAnother {
+		e.returnUnused(o)
 		e.Links.Send(peer, link.Write, wire.AppendUint(o.Epoch.Tag().Message(wire.KindDecline), e.highest))
 		return nil
 	}

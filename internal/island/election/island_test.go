@@ -143,6 +143,9 @@ func (n *node) Send(peer string, _ link.Class, msg []byte) {
 			err = to.OnReport(n.mesh.now, r)
 		case wire.KindEnlist:
 			err = to.OnEnlist(n.mesh.now, n.ID, r)
+			if o := epoch.ReadOpening(wire.NewReader(msg[1:])); to.followed.Epoch != o.Epoch { // it can never save its record
+				delete(n.mesh.starts, o.Start)
+			}
 		case wire.KindDecline:
 			err = to.OnDecline(r)
 		case wire.KindBaton:

@@ -70,6 +70,13 @@ func (e *Elector) handBack() {
 	}
 }
 
+// returnUnused gives back the baton that has come with an enlistment which this node declines. That epoch can add nothing to its log.
+func (e *Elector) returnUnused(o *epoch.Opening) {
+	if o.Partial == nil {
+		e.Links.Send(o.Epoch.Host, link.Write, baton{o.Epoch, o.Start}.message())
+	}
+}
+
 // OnBaton handles a baton that a standby hands back, or a successor gives in return.
 func (e *Elector) OnBaton(r *wire.Reader) error {
 	b := baton{epoch.Read(r), frontier.ReadDot(r)}

@@ -30,3 +30,6 @@ func (s State) BothWays() (short, full string) {
 
 // CountsOn is the start of the version of any loser that is on the base of the value of s.
 func (s State) CountsOn() string { return string(s.winner().base.appendPrefix(nil)) }
+
+// AllSpare is Spare, for values of any length.
+func (s State) AllSpare() []Sibling { return s.spareOver(-1) }

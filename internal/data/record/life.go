@@ -185,7 +185,7 @@ type Gone func(births []frontier.Dot, notice frontier.Dot) bool
 // The encoding is
 //
 //	life = deed, and a bit for each part; then those parts, in the order of their bits
-//	end  = marks, notice, deadline
+//	end  = marks × 2 + (1 if it is archived), notice, and if not the deadline
 const (
 	deedBits      = 3
 	hasFirstTimer = 2 << iota // the only timer is the one that its Set gave: deadline, setting
@@ -217,7 +217,9 @@ func (c *Coder) appendLife(b []byte, of *Sibling) []byte {
 		b = l.timers[0].appendDeadline(b, of.Stamp)
 	}
 	if parts&hasEnd != 0 {
-		b = wire.AppendInt(c.AppendDot(wire.AppendUint(b, l.end.marks), l.end.notice), l.end.deadline-of.Stamp)
+		if b = c.AppendDot(wire.AppendUint(b, l.end.marks<<1|flag(l.isArchived(), 1)), l.end.notice); !l.isArchived() {
+			b = wire.AppendInt(b, l.end.deadline-of.Stamp)
+		}
 	}
 	if parts&hasStep != 0 {
 		b = wire.AppendUint(b, l.step)
@@ -255,7 +257,11 @@ func (c *Coder) readLife(r *wire.Reader, into *Sibling) {
 		l.timers = slices.Clip(c.timers[len(c.timers)-1:])
 	}
 	if parts&hasEnd != 0 {
-		if l.end = (end{r.Uint(), c.ReadDot(r), into.Stamp + r.Int()}); l.end.marks == 0 {
+		marks := r.Uint()
+		if l.end = (end{marks >> 1, c.ReadDot(r), archived}); marks&1 == 0 {
+			l.end.deadline = into.Stamp + r.Int()
+		}
+		if l.end.marks == 0 {
 			r.Fail()
 		}
 	}

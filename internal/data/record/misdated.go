@@ -47,7 +47,7 @@ func (m *Misdating) Reorder(s State, key func() []byte, now int64) (_ Op, ok boo
 	}
 	winner := s.winner()
 	latest := slices.MaxFunc(s.siblings, func(a, b Sibling) int { return cmp.Compare(sure(&a), sure(&b)) })
-	if sure(&latest) <= sure(winner)+sureBy || latest.base.compare(&winner.base) >= 0 || isOfStream(key()) {
+	if sure(&latest) <= sure(winner)+sureBy || latest.base.compare(&winner.base) >= 0 || latest.life.isArchived() || isOfStream(key()) {
 		return Op{}, false
 	}
 	op := RestoreIfOp(key(), []byte(s.Version()), nil)

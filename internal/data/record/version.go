@@ -73,9 +73,9 @@ func (s State) stringVersion(v *view) string {
 		return v.winner.version()
 	}
 	var places []string
-	top, standing := v.top(), v.standing()
+	top := v.top()
 	for i := range s.siblings {
-		if a := &s.siblings[i]; !a.isOpaque() && !a.lostTo(standing) && !slices.ContainsFunc(s.siblings, a.endedLongBefore) {
+		if a := &s.siblings[i]; !a.isOpaque() && !slices.ContainsFunc(s.siblings, a.endedLongBefore) {
 			places = append(places, a.place(&top))
 		}
 	}
@@ -89,26 +89,6 @@ func (s State) stringVersion(v *view) string {
 }
 
 func (a *base) mayBePlain() bool { return !a.isBlank() && a.branch == 0 }
-
-// standing is the Set or Del that has the greatest base of all cells, or else the zero rank.
-func (v *view) standing() rank {
-	var top base
-	for i := range v.siblings {
-		if a := &v.siblings[i]; !a.isOpaque() && !a.life.isArchived() && a.base.compare(&top) > 0 {
-			top = a.base
-		}
-	}
-	if top.isBlank() || slices.ContainsFunc(v.cells, func(c cell) bool { return c.void }) {
-		return rank{}
-	}
-	return top.rank()
-}
-
-// lostTo reports whether s has no part in a value on such a base. It then has no place in the version, since a chore may archive it.
-func (s *Sibling) lostTo(standing rank) bool {
-	own := s.top()
-	return own.rank().compare(standing) < 0 && s.floorFor(0) <= standing.stamp
-}
 
 // endedLongBefore reports whether a count on a blank base has found s ended, and from before the floor.
 // Another host may free s meanwhile, and nothing would then take its place in the version.

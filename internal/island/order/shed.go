@@ -1,6 +1,10 @@
 package order
 
-import "atoll/internal/data/record"
+import (
+	"slices"
+
+	"atoll/internal/data/record"
+)
 
 // shed archives some losers of a step's key, which were spare when the op was made.
 func (s *sequencer) shed(st *step, state record.State, losers []record.Sibling) record.Result {
@@ -9,7 +13,8 @@ func (s *sequencer) shed(st *step, state record.State, losers []record.Sibling) 
 		s.add(key, record.State{}, nil)
 		return record.Result{Status: record.Skipped}
 	}
-	s.add(key, state.Shed(losers, s.builder.Next()), s.unaged(state, losers))
+	listed := slices.DeleteFunc(s.unaged(state, losers), func(a record.Sibling) bool { return !slices.ContainsFunc(losers, a.Is) })
+	s.add(key, state.Shed(key, losers, s.builder.Next()), listed)
 	return record.Result{}
 }
 

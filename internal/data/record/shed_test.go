@@ -1,0 +1,61 @@
+package record_test
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/record/recordtest"
+	"atoll/internal/data/wire"
+)
+
+// withSheds gives the steps on one key, and after them the chores of hosts that have had some of those.
+func withSheds(t *rapid.T, steps []recordtest.Step) (writes, all []recordtest.Step) {
+	writes = slices.DeleteFunc(steps, func(s recordtest.Step) bool { return string(s.Op.Key) != recordtest.Keys[0] })
+	all = slices.Clone(writes)
+	var state record.State
+	var archived []record.Sibling
+	for i, s := range rapid.Permutation(writes).Draw(t, "host's order") {
+		state, archived = record.Join(state, s.After), append(archived, s.Hidden...)
+		if losers := state.AllSpare(); len(losers) > 0 {
+			next := state.Shed([]byte(recordtest.Keys[0]), losers, frontier.Dot{Origin: frontier.Origin(1 + i), Seq: 1})
+			next = record.ReadState(wire.NewReader(next.Append(nil)))
+			if next.Version() != state.Version() || show(next) != show(state) || next.Deadline() != state.Deadline() ||
+				!reflect.DeepEqual(next.Conflicts(slices.Concat(archived, losers)), state.Conflicts(archived)) {
+				t.Fatalf("%v has become %v", state, next)
+			}
+			all = append(all, recordtest.Step{After: next})
+		}
+	}
+	return writes, all
+}
+
+func TestAnArchivedLoserLowersNoVersionAndChangesNoValue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		pinned, draw := rapid.Bool().Draw(t, "pinned"), recordtest.Draw
+		if pinned {
+			draw = recordtest.DrawPinned
+		}
+		writes, all := withSheds(t, draw(t))
+		var ends [2]record.State
+		values := map[string]string{}
+		for i, steps := range [][]recordtest.Step{writes, rapid.Permutation(all).Draw(t, "order")} {
+			for _, s := range steps {
+				least := max(ends[i].Version(), s.After.Version())
+				ends[i] = record.Join(ends[i], s.After)
+				if known, seen := values[ends[i].Version()]; ends[i].Version() < least || seen && known != show(ends[i]) {
+					t.Fatalf("after %s, the version %s is %s, and was %s", least, ends[i].Version(), show(ends[i]), known)
+				}
+				values[ends[i].Version()] = show(ends[i])
+			}
+		}
+		// A pin may void the winner, and only a loser that is still in the state then takes its place.
+		if !pinned && show(ends[0]) != show(ends[1]) {
+			t.Fatalf("%v shows another value than %v", ends[1], ends[0])
+		}
+	})
+}

@@ -26,6 +26,8 @@ const (
 	// longestWait of it, unless the path has been found full within capacityMemory.
 	longestWait    = 150 * time.Millisecond
 	capacityMemory = time.Minute
+	// liveBurst is how much unused rate live traffic saves up while the node's passes are short. Any beyond longestPass is a freeze.
+	liveBurst, longestPass = 5 * time.Millisecond, 400 * time.Millisecond
 	// waryPeriod is how long after a queue a link sends no repairs.
 	waryPeriod = 5 * time.Second
 )
@@ -34,7 +36,8 @@ type congestion struct {
 	live, backlog lane
 	meter         meter
 	last          reading
-	inNode        time.Duration // that a packet and its ack spend in this node
+	// A packet and its ack spend so long in this node, and so long in the peer's socket.
+	inNode, inPeer time.Duration
 
 	feed       float64 // see Expect
 	steadyFeed float64 // see feedMemory
@@ -60,7 +63,7 @@ type congestion struct {
 
 func newCongestion(now time.Duration, feed float64, rtt *roundTrip) congestion {
 	c := congestion{
-		live:    lane{burst: 5 * time.Millisecond, tokens: 2 * MaxPacket, filledAt: now},
+		live:    lane{burst: liveBurst, tokens: 2 * MaxPacket, filledAt: now},
 		backlog: lane{burst: 2 * time.Millisecond, tokens: 2 * MaxPacket, filledAt: now},
 		emptyAt: now,
 	}
@@ -210,9 +213,18 @@ func (c *congestion) charge(p *sent) {
 	}
 }
 
+// noteNodes takes the time that a packet and its ack have spent in the two nodes. A loop that is short of processors makes
+// a whole pass's traffic at once, and hears of it three passes later. A lane that did not allow for that would carry less than the feed.
+func (c *congestion) noteNodes(now, inNode, inPeer time.Duration, rtt *roundTrip) {
+	c.inNode += (min(inNode, longestPass) - c.inNode) / 4
+	c.inPeer += (min(inPeer, longestPass) - c.inPeer) / 4
+	c.live.burst = min(max(liveBurst, c.inNode), longestWait)
+	c.apply(now, rtt)
+}
+
 // apply gives each lane a window for its rate, which stops it if acks do.
 func (c *congestion) apply(now time.Duration, rtt *roundTrip) {
-	flight, spare := loop(rtt)+c.last.back+c.inNode, float64(2*c.packetSize())
+	flight, spare := loop(rtt)+max(c.last.back, 2*c.inPeer)+c.inPeer+c.inNode*3/2, float64(2*c.packetSize())
 	queued := min(c.live.rate, max(c.capacity, startRate)) * liveQueue.Seconds()
 	c.live.window = spare + max(c.live.rate*flight.Seconds()+queued, min(c.live.rate, c.owed(now))*(flight+longestWait).Seconds())
 	if c.last.sentAt == 0 && rtt.least() >= 2*shortPath && !rtt.long() {

@@ -25,6 +25,8 @@ const (
 	// gets a packet of its own: it rides only with symbols under smallSymbol.
 	shortPath   = 6 * time.Millisecond
 	smallSymbol = 400
+	// slowPass is more than a packet waits in a node that has processor time to spare.
+	slowPass = 25 * time.Millisecond
 	// shortWindow is the most symbols in such a repair. More mean a busy link, whose losses soon show as holes.
 	shortWindow = 4
 	// repairAllowance, in bytes a second at 2% loss, lets light traffic have several repairs for each symbol.
@@ -112,8 +114,17 @@ func (l *link) redundant() bool { return l.loss.rate() > cleanLoss && (l.resends
 // resendsLate reports that a resend would hold a stream up for long, or in most round trips.
 func (l *link) resendsLate() bool {
 	trip := l.rtt.least()
-	return trip+max(l.control.last.queue, l.control.last.back) > longPath || trip > liveQueue && l.control.live.rate*trip.Seconds()*l.loss.rate() > MaxPacket/2
+	return trip+max(l.control.last.queue, l.control.last.back) > longPath || trip > liveQueue && l.control.live.rate*trip.Seconds()*l.loss.rate() > MaxPacket/2 || l.slowLoops()
 }
+
+// slowLoops reports that the two nodes' passes would do so, however short the path. A peer that only rests between its passes does not count.
+func (l *link) slowLoops() bool {
+	c := &l.control
+	return c.inNode+c.inPeer/2 > slowPass && c.usual*(c.inNode+2*c.inPeer).Seconds()*l.loss.rate() > MaxPacket/2
+}
+
+// resendsSoon reports that a resend is nearly as quick as a repair.
+func (l *link) resendsSoon() bool { return l.rtt.short() && !l.slowLoops() }
 
 func (l *link) hasRoom() bool {
 	return !l.control.nearlyFull(l.e.now) && (!l.watch.spares() || l.rtt.smooth > longPath) && !l.crowded()
@@ -131,7 +142,7 @@ func (l *link) crowded() bool {
 
 // protect makes a packet's live frames a symbol, if repairs may follow. It returns 0 if not.
 func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
-	if !l.redundant() || l.rtt.short() && len(frames) > smallSymbol {
+	if !l.redundant() || l.resendsSoon() && len(frames) > smallSymbol {
 		return 0
 	}
 	c, loss := &l.encoder, l.loss.rate()
@@ -154,7 +165,7 @@ func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
 		c.owed = 1
 	}
 	c.fresh, c.newestAt = c.fresh+1, now
-	if !l.rtt.short() {
+	if !l.resendsSoon() {
 		l.e.work.add(now, len(frames))
 	}
 	return c.add(frames, l.e.work.window())
@@ -180,7 +191,7 @@ func (l *link) refillRepairs(now time.Duration) float64 {
 // repairDue is when a repair should go in a packet of its own.
 func (l *link) repairDue(now time.Duration) time.Duration {
 	c := &l.encoder
-	if c.first == c.end || c.owed == 0 || l.rtt.short() || !l.redundant() {
+	if c.first == c.end || c.owed == 0 || l.resendsSoon() || !l.redundant() {
 		return never
 	}
 	at := c.repairAt

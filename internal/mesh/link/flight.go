@@ -65,7 +65,7 @@ func (l *link) onAck(now time.Duration, a ack) {
 	if a.waited+l.e.waited > busyEnd {
 		l.settle(now)
 		l.gauge.forgetCalm()
-		l.gauge.busyAt = now
+		l.gauge.busyAt, l.gauge.calmFrom = now, now
 	}
 	progress, newestAt := false, time.Duration(0)
 	for n := f.first; n <= a.largest; n++ {
@@ -115,9 +115,12 @@ func (l *link) measure(now time.Duration, p *sent, a ack) {
 		l.watch.lag.add(now, trip-l.rtt.least()*5/4)
 	}
 	if p.at >= l.rtt.frozeAt {
-		l.gauge.addCalm(l.control.sample(now, p, bare, a.arrived, &l.rtt))
-		l.control.inNode += (min(p.leftAt()-p.at+l.e.waited, busyEnd) - l.control.inNode) / 4
+		calm := l.control.sample(now, p, bare, a.arrived, &l.rtt)
+		if l.control.last.sentAt >= l.gauge.calmFrom {
+			l.gauge.addCalm(calm)
+		}
 	}
+	l.control.noteNodes(now, p.leftAt()-p.at+l.e.waited, a.waited, &l.rtt)
 }
 
 func (l *link) resolve(p *sent, fate fate) {

@@ -101,6 +101,7 @@ type node struct {
 	stepAt     time.Duration
 	dead       bool
 	frozen     bool
+	inPass     bool // see runInPasses
 	held       []func()
 	reading    time.Duration // how long packets wait in its socket
 	log        bytes.Buffer
@@ -178,7 +179,7 @@ func (n *node) dial(peer *node) {
 }
 
 func (n *node) step() {
-	if n.dead || n.frozen {
+	if n.dead || n.frozen || n.inPass {
 		return
 	}
 	next := n.Step(n.w.now)

@@ -66,8 +66,9 @@ type gauge struct {
 	queuedAt   time.Duration // when a long queue last stood on it, either way
 	peerFeed   float64
 
-	calm   fates // lately, while no queue or busy node could explain a loss
-	fadeAt time.Duration
+	calm     fates // lately, while no queue or busy node could explain a loss
+	fadeAt   time.Duration
+	calmFrom time.Duration // packets from before then may have been repeated for a stalled peer, and overflowed
 	// Those since a write or a batch was last on time, and how many rounds of them had heavy loss.
 	// A link that has slowed sends too little to outweigh its good past. One gap spoils fewer than lossyRounds.
 	sinceLate fates
@@ -185,6 +186,7 @@ func (l *link) stepGauge(now time.Duration) {
 func (l *link) markThin(now time.Duration, carried float64, delayed bool) {
 	p := l.paths.current
 	p.delayed = delayed && (p.delayed || !p.thin)
+	l.control.capacity = min(l.control.capacity, max(l.control.total, carried))
 	if carried = max(carried, leastCarried); p.thin {
 		p.carried += (carried - p.carried) / 4
 		return
@@ -222,8 +224,8 @@ func (l *link) stepTrial(now time.Duration) time.Duration {
 	rate := trialMargin * max(l.e.feed.packed(), l.gauge.peerFeed)
 	if t.path != l.paths.current { // the feed may be low only because the path in use is thin too
 		rate = max(rate, trialMargin*l.paths.current.width())
-	} else if l.gauge.shared || l.crowded() || l.out[Backlog].unsent() > 0 { // its own traffic shows what it carries
-		l.endTrial(now, l.control.total > rate*trialMargin && !l.gauge.lossy())
+	} else if l.gauge.shared || l.crowded() || l.out[Backlog].unsent() > 0 { // its own traffic has shown what it carries
+		l.endTrial(now, l.control.capacity > rate*trialMargin && !l.gauge.lossy())
 		return never
 	}
 	if end := t.began + trialLength; now >= end {

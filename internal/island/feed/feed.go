@@ -30,6 +30,7 @@ type Links interface {
 	Discard(peer string, class link.Class, unwanted func(msg []byte) bool)
 	SetPaused(peer string, paused bool)
 	Narrow(peer string) bool
+	Tight(peer string) bool
 	Peer(id string) (link.Info, bool)
 }
 
@@ -100,6 +101,8 @@ type edge struct {
 
 	toldNarrowAt time.Duration // see tellNarrow
 	hurryUntil   time.Duration // see Hurry
+	stoppedAt    time.Duration // see stopped
+	resumed      bool
 }
 
 // New returns a Feed with no neighbours.
@@ -222,7 +225,7 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		return nil
 	case kind == wire.KindSubscribe:
 		f.onSubscribe(now, peer, frontier.Read(r))
-		f.readPause(f.edge(peer), r)
+		f.readPause(now, f.edge(peer), r)
 	case kind == wire.KindResend:
 		return f.onResend(now, peer, r)
 	case e == nil && len(f.edges) == 0: // this node has left the feed
@@ -238,7 +241,7 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		f.pruneEdges(now)
 	case kind == wire.KindOffer:
 		e.offers, e.recent, e.wants = frontier.Read(r), frontier.Read(r), frontier.Read(r)
-		f.readPause(e, r)
+		f.readPause(now, e, r)
 		e.rate, f.changed = r.Uint(), true
 	case kind == wire.KindNarrow:
 		f.onNarrow(now, peer)
@@ -325,5 +328,5 @@ func (f *Feed) spread(now time.Duration, b record.Batch, msg []byte) {
 
 // live reports whether a neighbour is sent each batch as it comes.
 func (f *Feed) live(e *edge) bool {
-	return !e.paused && f.Links.Queued(e.peer, link.Feed) < maxQueuedBytes
+	return !e.stopped() && f.Links.Queued(e.peer, link.Feed) < maxQueuedBytes
 }

@@ -33,6 +33,7 @@ type node struct {
 	id         string
 	stalled    bool // its links carry nothing away
 	starved    bool // that is no fault of theirs
+	tight      bool
 	linkPaused bool
 	queue      []message
 	inTrains   int
@@ -102,6 +103,8 @@ func (n *node) Discard(peer string, class link.Class, unwanted func([]byte) bool
 func (n *node) Narrow(peer string) bool {
 	return n.stalled && !n.starved && n.Queued(peer, link.Feed) > 0
 }
+
+func (n *node) Tight(string) bool { return n.tight }
 
 func (n *node) SetPaused(_ string, paused bool) { n.linkPaused = paused }
 

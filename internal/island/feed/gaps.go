@@ -47,7 +47,8 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 	expected := f.Replica.Accepted()
 	f.noteOwed(now)
 	for _, e := range f.edges {
-		f.Links.SetPaused(e.peer, e.paused && !f.reach.lost) // or the fault may lie further up
+		f.reviewStop(now, e)
+		f.Links.SetPaused(e.peer, e.stopped() && !f.reach.lost) // or the fault may lie further up
 		f.tellNarrow(now, e)
 		f.offer(now, e, offers.Union(f.passable(e)))
 		expected = expected.Union(e.asked)
@@ -174,7 +175,7 @@ func (f *Feed) offer(now time.Duration, e *edge, offers frontier.Frontier) {
 		if paused {
 			class = link.Control
 		}
-		f.Links.Send(e.peer, class, wire.AppendUint(pause{paused, f.pause.serial}.append(msg), uint64(f.Rate())))
+		f.Links.Send(e.peer, class, wire.AppendUint(pause{paused, paused && f.pause.thin, f.pause.serial}.append(msg), uint64(f.Rate())))
 	}
 }
 

@@ -25,6 +25,7 @@ type reach struct {
 	lost            bool
 	behindAt        time.Duration // by the clock
 	forMost         bool          // so it stays on the feed, and its children would gain nothing by turning to it
+	thin            bool          // as the last Route said
 	narrowUntil     time.Duration
 }
 
@@ -52,7 +53,7 @@ type Route struct {
 func (f *Feed) Proved(now time.Duration, holds, live frontier.Frontier, route Route) {
 	r := &f.reach
 	r.clock, r.provedAt = r.clock+min(now-r.provedAt, outOfReachAfter/5), now
-	r.forMost = route.ForMost
+	r.forMost, r.thin = route.ForMost, route.Thin
 	p := proof{at: r.clock, brought: r.brought, holds: holds}
 	if written := holds.Intersect(live); len(written) > 0 {
 		last := written[len(written)-1]

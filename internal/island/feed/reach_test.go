@@ -57,6 +57,31 @@ func TestAFeedThatALinkCannotCarryPausesUntilTheNodeHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsBehindGetsTheLiveFeedAgainUnlessItsLinkIsThin(t *testing.T) {
+	for _, c := range []struct {
+		thin, tight bool
+		after       time.Duration
+		live        bool
+	}{{false, false, shortestStop, true}, {false, true, shortestStop, false}, {false, true, longestStop, true}, {true, false, longestStop, false}} {
+		a, b := steadyPair(t)
+		a.tight = c.tight
+		host(a, b, time.Second, 10, 4)
+		a.stalled = false
+		a.transmit()
+		lacked := frontier.Of(frontier.Range{Origin: 2, First: 1, Last: 1}) // so it does not catch up
+		live := 0
+		for end := a.tree.now + c.after + time.Second; a.tree.now < end; {
+			live = a.sent[wire.KindBatch]
+			a.save(1, 10, 100)
+			b.Proved(b.tree.now, a.Replica.Held().Union(lacked), epochsOwn, Route{Thin: c.thin})
+			b.Pause(b.tree.now, b.OutOfReach())
+		}
+		if gets := a.sent[wire.KindBatch] > live; !b.OutOfReach() || gets != c.live {
+			t.Errorf("%+v: out of reach: %v; gets live batches: %v", c, b.OutOfReach(), gets)
+		}
+	}
+}
+
 func TestAFeedThatABusyNodeHoldsUpStaysInReach(t *testing.T) {
 	a, b := steadyPair(t)
 	a.starved = true

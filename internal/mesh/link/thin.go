@@ -136,8 +136,13 @@ func (e *Endpoint) Narrow(peer string) bool {
 	if l == nil || !l.watch.far || l.out[Feed].unsent() == 0 || e.now < l.gauge.busyAt+settleTime {
 		return false
 	}
-	c := &l.control
-	return c.filled(e.now) && c.capacity < trialMargin*max(e.feed.packed(), e.feed.usual())
+	return l.control.filled(e.now) && e.Tight(peer)
+}
+
+// Tight reports that a path has carried only about the feed's rate or less, since it was last found full.
+func (e *Endpoint) Tight(peer string) bool {
+	l := e.linkTo(peer)
+	return l != nil && l.control.filledAt != 0 && l.control.capacity < trialMargin*max(e.feed.packed(), e.feed.usual())
 }
 
 // late reports whether a write or a batch has been on its way for a span.

@@ -39,6 +39,7 @@ type want struct {
 	lacks, has frontier.Frontier
 	partial    []partial
 	window     int // how many chunks may come before the first credit; 0 for all
+	unhurried  bool
 }
 
 // A partial is a parcel of which the asker has the first chunks.
@@ -46,13 +47,13 @@ type partial struct{ id, chunks uint64 }
 
 func (w want) encode(l lane) []byte {
 	b := wire.AppendUint(w.has.Append(w.lacks.Append(l.message(wire.KindWant))), uint64(w.window))
-	return wire.AppendList(b, w.partial, func(p partial, b []byte) []byte {
+	return wire.AppendList(wire.AppendBool(b, w.unhurried), w.partial, func(p partial, b []byte) []byte {
 		return wire.AppendUint(wire.AppendFixed(b, p.id), p.chunks)
 	})
 }
 
 func readWant(r *wire.Reader) (want, error) {
-	w := want{lacks: frontier.Read(r), has: frontier.Read(r), window: int(r.Uint())}
+	w := want{lacks: frontier.Read(r), has: frontier.Read(r), window: int(r.Uint()), unhurried: r.Bool()}
 	w.partial = wire.ReadList(r, func(r *wire.Reader) partial { return partial{r.Fixed(), r.Uint()} })
 	return w, r.Done()
 }
@@ -94,7 +95,7 @@ func (m *Merger) Fetch(now time.Duration, peer string, lacks frontier.Frontier) 
 	if slices.ContainsFunc(m.fetches, func(f *fetch) bool { return f.peer == peer || !f.ended && f.parcel == nil }) {
 		return
 	}
-	m.ask(now, peer, want{lacks: lacks, has: m.Replica.Accepted().Union(m.Incoming()), window: m.Replica.SpoolsPast()}).own = true
+	m.ask(now, peer, want{lacks: lacks, has: m.Replica.Accepted().Union(m.Incoming()), window: m.Replica.SpoolsPast(), unhurried: m.Unhurried}).own = true
 }
 
 // ask sends a want, with the parcels of which this node has the start.

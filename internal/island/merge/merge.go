@@ -47,8 +47,6 @@ type Config struct {
 	BesideTree func(peer string) bool
 	// InTree reports whether a peer is this node's parent or child.
 	InTree func(peer string) bool
-	// Parent is the next node towards the host.
-	Parent func() string
 	// SourceFor names the peer to which another's want must be passed on, if any.
 	SourceFor func(sought func(peer string) frontier.Frontier) string
 }
@@ -58,6 +56,8 @@ type Merger struct {
 	Config
 	// Room is the memory for a parcel that the node only passes on. 0 means any.
 	Room int64
+	// Unhurried says that nobody waits for the parcels that this node asks for, here or behind it.
+	Unhurried bool
 
 	shelf    []*parcel
 	fetches  []*fetch  // at most one in each lane

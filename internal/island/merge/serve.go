@@ -14,8 +14,8 @@ import (
 // which share the queue, wait for little.
 const sendAhead = 128 << 10
 
-// A node that is short of time spaces a parcel's chunks by chunkGap, but takes at most slowestUpload for all. A merge must end even so.
-const chunkGap, slowestUpload = 12 * time.Millisecond, 4 * time.Second
+// A node that is short of time spaces the chunks for an unhurried peer by chunkGap, but takes at most slowestUpload for all.
+const chunkGap, slowestUpload = 40 * time.Millisecond, 10 * time.Second
 
 // An upload answers one peer's want.
 type upload struct {
@@ -89,10 +89,10 @@ func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 	return true
 }
 
-// yields reports whether u's next chunk waits for live work. None does on the way to the host, which asks for keys until it has them.
+// yields reports whether u's next chunk waits for live work.
 func (m *Merger) yields(now time.Duration, u *upload) bool {
 	gap := min(chunkGap, slowestUpload/time.Duration(u.parcel.count))
-	return m.Replica.Strained() && u.peer != m.Parent() && now-u.askedAt < gap*time.Duration(u.next)
+	return u.unhurried && m.Replica.Strained() && now-u.askedAt < gap*time.Duration(u.next)
 }
 
 // choose starts u on a parcel from the shelf: one that the peer has begun, or

@@ -258,7 +258,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.wireCredit()
 	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree,
 		BesideTree: n.besideTree,
-		SourceFor:  n.feed.SourceFor, Parent: n.feedParent})
+		SourceFor:  n.feed.SourceFor})
 	n.scout = merge.NewScout(merge.ScoutConfig{Links: n.links, Replica: n.replica, Rand: n.rand, Towards: n.towards, Progress: n.links.Progress})
 	n.relay = fresh.NewRelay(n.links)
 	n.scout.Learned = n.learned

@@ -9,9 +9,12 @@ import (
 	"atoll/internal/island/order"
 )
 
-// A keeper means to have a merge's records so long before their excuse ends: sooner if it is the host or serves other nodes.
-// On a full machine any quicker pace is taken from the writes; see journal/decisions/when-a-parcel-is-joined.md.
-const spareAhead, servingAhead = 4 * time.Second, 9 * time.Second
+const (
+	// A keeper that is short of time means to have a merge's records so long before their excuse ends: sooner if other nodes wait for it.
+	spareAhead, hotAhead = 4 * time.Second, 9 * time.Second
+	// Live work keeps up while a copy trails its host by less than liveLag and their round trip. That shows a busy host or relay too.
+	liveLag = 400 * time.Millisecond
+)
 
 // stepScout has a whole copy find out which keys it is behind in, and how soon it must catch up.
 func (n *Node) stepScout(now time.Duration) {
@@ -23,15 +26,21 @@ func (n *Node) stepScout(now time.Duration) {
 			wanted = wanted.Union(n.barrier.Missed(held))
 		}
 	}
-	switch {
-	case n.feed.OutOfReach(): // until then, its site's commands cross a full link
-		n.replica.JoinBy(wanted, now)
-	case n.hot(now):
-		n.replica.JoinBy(wanted, n.barrier.ExcusedUntil(wanted)-servingAhead)
-	default:
-		n.replica.JoinBy(wanted, n.barrier.ExcusedUntil(wanted)-spareAhead)
-	}
+	n.paceMerge(now, wanted)
 	n.scout.Step(now, wanted, hosting)
+}
+
+// paceMerge has a hot keeper join at once, unless that would be taken from the writes; see journal/decisions/when-a-parcel-is-joined.md.
+func (n *Node) paceMerge(now time.Duration, wanted frontier.Frontier) {
+	by, hot := n.barrier.ExcusedUntil(wanted)-spareAhead, n.hot(now)
+	if hot {
+		by += spareAhead - hotAhead
+	}
+	age, _ := n.lease.Age(now)
+	// Until a keeper that has left the feed has caught up, its site's commands cross a full link.
+	hurries := now >= by || n.feed.OutOfReach() || hot && age < liveLag+n.route.roundTrip
+	n.replica.JoinBy(wanted, by, hurries)
+	n.merger.Unhurried = !hurries && !hot && !n.feed.HasChildren()
 }
 
 // towards finds the nearest holders of records along the tree.

@@ -32,13 +32,15 @@ func (r *Replica) Strained() bool { return r.cfg.Pacer.Strained() }
 type schedule struct {
 	records frontier.Frontier
 	by      atomic.Int64 // it may be brought forward during a job
-	awaited atomic.Bool  // a peer's list or parcel needs the bulk lane
+	hurries atomic.Bool
+	awaited atomic.Bool // a peer's list or parcel needs the bulk lane
 }
 
 func (s *schedule) end() time.Duration { return time.Duration(s.by.Load()) }
 
-// JoinBy says that nothing waits for some records until a time. Their parcels may take that long.
-func (r *Replica) JoinBy(records frontier.Frontier, by time.Duration) {
+// JoinBy says that nothing waits for some records until a time. Their parcels may take that long, except while it hurries.
+func (r *Replica) JoinBy(records frontier.Frontier, by time.Duration, hurries bool) {
+	r.schedule.hurries.Store(hurries)
 	r.schedule.records = records
 	r.schedule.by.Store(int64(max(by, 0)))
 }
@@ -57,7 +59,7 @@ func (r *Replica) runPaced(p Parcel, span time.Duration, each func(chunk []byte)
 	r.run(BulkLane, func() error {
 		return p.eachChunk(func(chunk []byte) error {
 			err := each(chunk)
-			if due += span / time.Duration(len(p.Chunks)); !r.schedule.awaited.Load() {
+			if due += span / time.Duration(len(p.Chunks)); !r.schedule.awaited.Load() && !r.schedule.hurries.Load() {
 				r.cfg.Pacer.GiveWay(BulkLane, min(due, r.schedule.end()))
 			}
 			return err

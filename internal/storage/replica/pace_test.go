@@ -28,12 +28,13 @@ func TestAParcelTakesItsShareOfTheTimeThatAMergeHas(t *testing.T) {
 		want    []time.Duration // two for the check, and two for the join
 	}{
 		"a keeper":                    {func(*rig) {}, []time.Duration{span / 8, span / 4, span / 2, span}},
-		"reads wait for it":           {func(g *rig) { g.JoinBy(h.records(), -time.Second) }, []time.Duration{0, 0, 0, 0}},
+		"reads wait for it":           {func(g *rig) { g.JoinBy(h.records(), -time.Second, false) }, []time.Duration{0, 0, 0, 0}},
+		"it hurries":                  {func(g *rig) { g.JoinBy(h.records(), by, true) }, nil},
 		"a build waits for the check": {func(g *rig) { g.BuildParcel(nil, func(time.Duration, Parcel) {}) }, []time.Duration{span / 2, span}},
 	} {
 		g, pacer := newRig(t, memfs.New(1), h, 0), new(duesNoter)
 		g.cfg.Pacer = pacer
-		g.JoinBy(h.records(), by)
+		g.JoinBy(h.records(), by, false)
 		c.arrange(g)
 		g.AddParcel(g.now, p)
 		g.wait(0)
@@ -47,9 +48,9 @@ func TestAParcelTakesItsShareOfTheTimeThatAMergeHas(t *testing.T) {
 func TestAnImportHurriesOnceItsTimeIsTakenAway(t *testing.T) {
 	h := newHistory(1, 8)
 	g, pacer := newRig(t, memfs.New(1), h, 0), new(duesNoter)
-	g.JoinBy(h.records(), time.Minute)
+	g.JoinBy(h.records(), time.Minute, false)
 	g.addUnjoined(h.parcel(0, 8))
-	g.JoinBy(h.records(), g.now) // as when it becomes the host
+	g.JoinBy(h.records(), g.now, false) // as when it becomes the host
 	g.cfg.Pacer, g.stuck[BulkLane] = pacer, false
 	if g.wait(0); !slices.Equal(pacer.dues, []time.Duration{0}) {
 		t.Errorf("its chunks were due at %v", pacer.dues)

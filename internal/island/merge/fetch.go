@@ -40,21 +40,29 @@ type want struct {
 	partial    []partial
 	window     int // how many chunks may come before the first credit; 0 for all
 	unhurried  bool
+	rest       *rest // may be nil
 }
 
 // A partial is a parcel of which the asker has the first chunks.
 type partial struct{ id, chunks uint64 }
 
+func (p partial) append(b []byte) []byte { return wire.AppendUint(wire.AppendFixed(b, p.id), p.chunks) }
+
+func readPartial(r *wire.Reader) partial { return partial{r.Fixed(), r.Uint()} }
+
 func (w want) encode(l lane) []byte {
 	b := wire.AppendUint(w.has.Append(w.lacks.Append(l.message(wire.KindWant))), uint64(w.window))
-	return wire.AppendList(wire.AppendBool(b, w.unhurried), w.partial, func(p partial, b []byte) []byte {
-		return wire.AppendUint(wire.AppendFixed(b, p.id), p.chunks)
-	})
+	if b = wire.AppendList(wire.AppendBool(b, w.unhurried), w.partial, partial.append); w.rest != nil {
+		return w.rest.append(b)
+	}
+	return b
 }
 
 func readWant(r *wire.Reader) (want, error) {
 	w := want{lacks: frontier.Read(r), has: frontier.Read(r), window: int(r.Uint()), unhurried: r.Bool()}
-	w.partial = wire.ReadList(r, func(r *wire.Reader) partial { return partial{r.Fixed(), r.Uint()} })
+	if w.partial = wire.ReadList(r, readPartial); r.Len() > 0 {
+		w.rest = readRest(r)
+	}
 	return w, r.Done()
 }
 
@@ -95,7 +103,8 @@ func (m *Merger) Fetch(now time.Duration, peer string, lacks frontier.Frontier) 
 	if slices.ContainsFunc(m.fetches, func(f *fetch) bool { return f.peer == peer || !f.ended && f.parcel == nil }) {
 		return
 	}
-	m.ask(now, peer, want{lacks: lacks, has: m.Replica.Accepted().Union(m.Incoming()), window: m.Replica.SpoolsPast(), unhurried: m.Unhurried}).own = true
+	has := m.Replica.Accepted().Union(m.Incoming())
+	m.ask(now, peer, want{lacks: lacks, has: has, window: m.Replica.SpoolsPast(), unhurried: m.Unhurried, rest: m.restOf(lacks)}).own = true
 }
 
 // ask sends a want, with the parcels of which this node has the start.
@@ -141,20 +150,21 @@ func (m *Merger) beginsAgain(f *fetch) bool {
 // header announces p, whose chunks follow from the given one on.
 func (p *parcel) header(l lane, from int) []byte {
 	b := p.Gives.Append(p.Requires.Append(wire.AppendFixed(l.message(wire.KindParcel), p.id)))
-	return wire.AppendUint(wire.AppendUint(b, uint64(p.count)), uint64(from))
+	return p.appendPast(wire.AppendUint(wire.AppendUint(b, uint64(p.count)), uint64(from)))
 }
 
 func (m *Merger) onParcel(f *fetch, r *wire.Reader) error {
 	p := &parcel{id: r.Fixed(), Parcel: replica.Parcel{Requires: frontier.Read(r), Gives: frontier.Read(r)}, count: int(r.Uint()), unapplied: true}
 	from := r.Uint()
+	p.readPast(r)
 	if err := r.Done(); err != nil {
 		return err
 	}
 	// Unless the chunks continue what is here, they are ignored.
 	switch known := m.shelved(p.id); {
-	case known == nil && from == 0:
-		m.shelf, f.parcel = append(m.shelf, p), p
-		if f.own && f.window > 0 && p.count > f.window {
+	case known == nil && (from == 0 || m.takeOver(p, from)):
+		m.shelf, f.parcel, f.from = append(m.shelf, p), p, int(from)
+		if f.own && f.window > 0 && p.count > f.window && p.Spool == nil {
 			p.Spool, p.spools = m.Replica.NewSpool(), true
 		}
 	case known != nil && !m.arriving(known) && uint64(len(known.Chunks)) == from:

@@ -4,7 +4,8 @@
 // A parcel skips overwritten records, so it counts only once it is whole. To
 // keep a chain of sites from waiting for each other in turn, a node serves the
 // chunks of a parcel while it is still getting them. A parcel has a name, so a
-// transfer that was cut resumes from any neighbour that has it.
+// transfer that was cut resumes from any neighbour that has it. Any other that
+// has its records builds the rest.
 package merge
 
 import (
@@ -81,6 +82,7 @@ type parcel struct {
 	count int
 	// spent is how many of its first chunks are not kept. It is then of use only to the transfers under way.
 	spent int
+	continuing
 	// unapplied says that it came from a peer and the replica has not taken it yet.
 	unapplied bool
 	applyBy   time.Duration
@@ -159,12 +161,14 @@ func (m *Merger) Step(now time.Duration) {
 	for _, p := range idle {
 		if m.awaited(now, p) {
 			p.keep(now + keepFinished)
+		} else if m.canGoOn(p) {
+			p.keep(now + keepCut)
 		}
 	}
 	slices.SortStableFunc(idle, func(a, b *parcel) int { return cmp.Compare(b.keepUntil, a.keepUntil) })
 	m.shelf = slices.DeleteFunc(m.shelf, func(p *parcel) bool {
 		i := slices.Index(idle, p)
-		return i >= maxIdle || i >= 0 && (now >= p.keepUntil || p.spent > 0)
+		return i >= maxIdle || i >= 0 && (now >= p.keepUntil || p.spent > p.lent)
 	})
 }
 

@@ -60,7 +60,7 @@ func (f *fetch) paced() bool {
 
 // freeWindow gives all the room to one large parcel at a time.
 func (m *Merger) freeWindow() int {
-	if slices.ContainsFunc(m.fetches, (*fetch).paced) || slices.ContainsFunc(m.shelf, func(p *parcel) bool { return p.spent > 0 }) {
+	if slices.ContainsFunc(m.fetches, (*fetch).paced) || slices.ContainsFunc(m.shelf, func(p *parcel) bool { return p.spent > p.lent }) {
 		return leastWindow
 	}
 	return max(int(m.Room/chunkRoom), leastWindow)

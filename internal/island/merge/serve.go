@@ -62,7 +62,7 @@ func (m *Merger) cutUpload(now time.Duration, l lane) bool {
 // serve moves an upload along, and reports whether it has ended.
 func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 	if u.parcel == nil && !m.choose(u) {
-		if m.building || m.passOn(now, u) {
+		if m.building || !m.canFinish(u.rest) && m.passOn(now, u) {
 			return false
 		}
 		if len(u.lacks.Intersect(m.Replica.Held())) > 0 {
@@ -102,16 +102,19 @@ func (m *Merger) choose(u *upload) bool {
 		// A node with no more chunks than the asker may be getting them from it,
 		// and then each would wait for the other.
 		for _, p := range m.shelf {
-			if p.id == part.id && part.chunks >= uint64(p.spent) && part.chunks < uint64(len(p.Chunks)) && m.helps(p, u.want) {
+			if p.continues(part) && part.chunks >= uint64(p.spent) && part.chunks < uint64(len(p.Chunks)) && m.helps(p, u.want) {
 				m.start(u, p, int(part.chunks))
 				return true
 			}
 		}
 	}
+	if m.canFinish(u.rest) {
+		return false
+	}
 	for _, p := range slices.Backward(m.shelf) {
 		// A parcel made for a node that lacked far more would waste the link.
 		thrifty := p.Gives.Minus(p.Requires).Len() <= 2*p.Gives.Minus(u.has).Len()+1000
-		begun := slices.ContainsFunc(u.partial, func(part partial) bool { return part.id == p.id })
+		begun := slices.ContainsFunc(u.partial, p.continues)
 		if thrifty && !begun && p.spent == 0 && m.helps(p, u.want) {
 			m.start(u, p, 0)
 			return true
@@ -136,13 +139,20 @@ func (m *Merger) start(u *upload, p *parcel, from int) {
 
 func (m *Merger) build(u *upload) {
 	m.building = true
-	m.Log.Info("building a parcel", "for", u.peer, "records", m.Replica.Held().Minus(u.has).Len())
-	m.Replica.BuildParcel(u.has, func(now time.Duration, built replica.Parcel) {
+	var begun rest
+	if m.canFinish(u.rest) {
+		begun = *u.rest
+	}
+	m.Log.Info("building a parcel", "for", u.peer, "records", m.Replica.Held().Minus(u.has).Len(), "resumes", begun.chunks)
+	m.Replica.BuildRest(u.has, begun.starts, func(now time.Duration, built replica.Parcel) {
 		m.building = false
 		p := &parcel{Parcel: built, id: m.Rand.Uint64(), count: len(built.Chunks), keepUntil: now + keepFinished}
+		if begun.chunks > 0 && len(built.Gives) > 0 {
+			p.follow(begun)
+		}
 		m.shelf = append(m.shelf, p)
 		if u.parcel == nil && slices.Contains(m.uploads, u) {
-			m.start(u, p, 0)
+			m.start(u, p, p.lent)
 		}
 	})
 }

@@ -86,13 +86,13 @@ func (m *Merger) nextChunk(u *upload) (chunk []byte, ok bool) {
 }
 
 func (m *Merger) beginRead(p *parcel, from int) *move {
-	spool, count := p.Spool, 0
+	spool, lent, count := p.Spool, p.lent, 0
 	for count < min(readAhead, len(p.Chunks)-from) && p.Chunks[from+count] == nil {
 		count++
 	}
 	return m.beginMove(make([][]byte, count), func(chunks [][]byte) (err error) {
 		for i := 0; i < len(chunks) && err == nil; i++ {
-			chunks[i], err = spool.Read(from + i)
+			chunks[i], err = spool.Read(from + i - lent)
 		}
 		return err
 	})

@@ -15,8 +15,9 @@ const maxOrders = 1024
 
 // An order is a call of BuildParcel.
 type order struct {
-	have  frontier.Frontier
-	built func(now time.Duration, p Parcel)
+	have   frontier.Frontier
+	starts []store.Start
+	built  func(now time.Duration, p Parcel)
 }
 
 // BuildParcel makes, off the loop, the parcel that brings a holder of have up
@@ -26,11 +27,17 @@ type order struct {
 // wait already, built is called at once with an empty parcel. The parcel is
 // empty too if the history cannot be read.
 func (r *Replica) BuildParcel(have frontier.Frontier, built func(now time.Duration, p Parcel)) {
+	r.BuildRest(have, nil, built)
+}
+
+// BuildRest is BuildParcel for one who has the first chunks of another parcel, all of whose records are in Held.
+// It leaves out what starts say that those chunks give, so it is a parcel only together with them.
+func (r *Replica) BuildRest(have frontier.Frontier, starts []store.Start, built func(now time.Duration, p Parcel)) {
 	if len(r.parcels.orders) >= maxOrders {
 		built(r.now, Parcel{})
 		return
 	}
-	r.parcels.orders = append(r.parcels.orders, order{have, built})
+	r.parcels.orders = append(r.parcels.orders, order{have, starts, built})
 	r.schedule.awaited.Store(true)
 }
 
@@ -38,10 +45,10 @@ func (r *Replica) BuildParcel(have frontier.Frontier, built func(now time.Durati
 // applied meanwhile, so adding all of them makes the parcel exact.
 func (r *Replica) buildParcel() {
 	s := &r.parcels
-	have := s.orders[0].have
-	var sharers []order
-	s.orders = slices.DeleteFunc(s.orders, func(o order) bool {
-		same := slices.Equal(o.have, have)
+	have, starts := s.orders[0].have, s.orders[0].starts
+	sharers := []order{s.orders[0]}
+	s.orders = slices.DeleteFunc(s.orders[1:], func(o order) bool {
+		same := slices.Equal(o.have, have) && len(o.starts)+len(starts) == 0
 		if same {
 			sharers = append(sharers, o)
 		}
@@ -49,15 +56,23 @@ func (r *Replica) buildParcel() {
 	})
 	var p Parcel
 	var survivors [][]byte
-	common := have.Intersect(r.Held())
+	held := r.Held()
+	common := have.Intersect(held)
 	s.exporting = true
 	add := r.Adder(&p)
 	keep := func(chunk []byte) error {
 		add(chunk)
 		return nil
 	}
+	whole := 0
+	keepAndCount := func(chunk []byte, lots int) error {
+		if add(chunk); lots > whole && (whole > 0 || lots < store.Lots) { // a parcel of one stage is not worth them
+			whole, p.Milestones = lots, append(p.Milestones, Milestone{len(p.Chunks), store.Start{Records: held, Lots: lots}})
+		}
+		return nil
+	}
 	r.run(BulkLane, func() error {
-		return errors.Join(r.Store().ExportNotes(common, keep), r.Store().Export(common, keep),
+		return errors.Join(r.Store().ExportNotes(store.Begun(common, starts), keep), r.Store().ExportRest(common, starts, keepAndCount),
 			r.Store().ExportSurvivors(common, func(chunk []byte) error { survivors = append(survivors, chunk); return nil }))
 	}, func(_ time.Duration, err error) {
 		p.Requires, p.Gives = have.Intersect(r.Seen()), r.Held().Minus(have)

@@ -26,6 +26,13 @@ type Parcel struct {
 	Requires, Gives frontier.Frontier
 	Chunks          [][]byte // nil for those in Spool
 	Spool           *disk.Spool
+	Milestones      []Milestone // in order
+}
+
+// A Milestone says what a parcel's first Chunks give.
+type Milestone struct {
+	Chunks int
+	store.Start
 }
 
 // An arrival is a parcel on its way to the store.

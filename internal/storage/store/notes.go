@@ -203,10 +203,7 @@ func (s *Store) ExportNotes(have frontier.Frontier, emit func(chunk []byte) erro
 			return err
 		}
 	}
-	if x.out.empty() {
-		return nil
-	}
-	return emit(x.out.finish())
+	return x.flush()
 }
 
 func (x *export) addNote(topic record.Topic, note record.Sibling) {

@@ -15,7 +15,8 @@ import (
 //
 // A copy that lacks part of a partial floor gets such a list of the rows alone.
 //
-//	note = range, count, the distance of each seq from the last; or after the last note: empty, or one byte for a list of rows
+//	note = range, count, the distance of each seq from the last; or two bytes before the first note;
+//	       or after the last note: empty, or one byte for a list of rows
 const seqsPerNote = 4096
 
 // survivors is what has come of such a list.
@@ -57,6 +58,7 @@ func (s *Store) exportSurvivors(floor frontier.Frontier, ofRows bool, emit func(
 	for _, list := range seqs {
 		slices.Sort(list)
 	}
+	x.addNote(record.OfSurvivors, unlogged([]byte{0, 0}))
 	for _, r := range floor {
 		for r.Len() > 0 {
 			left, part := seqs[r.Origin], r
@@ -106,6 +108,9 @@ func (s *Store) turnOfStates(first int, onlyMembers bool, visit func(row int, st
 func (v *survivors) add(note *record.Sibling) {
 	r := wire.NewReader(note.Held())
 	if v.whole, v.ofRows = r.Len() <= 1, r.Len() == 1; v.whole {
+		return
+	} else if r.Len() == 2 { // a transfer that was cut may have left the start of another list
+		*v = survivors{}
 		return
 	}
 	part := frontier.ReadRange(r)

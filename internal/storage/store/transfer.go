@@ -20,10 +20,7 @@ const entriesPerTurn, rowsPerTurn = 256, 16 << 10
 // and perhaps some of what was applied since. The same calls in the same order give
 // the same chunks.
 func (s *Store) Export(have frontier.Frontier, emit func(chunk []byte) error) error {
-	stripe := s.mu.read()
-	since := s.marks.firstUnseen(have)
-	stripe.RUnlock()
-	return s.export(have, since, true, (*export).stateLocked, emit)
+	return s.ExportRest(have, nil, func(chunk []byte, _ int) error { return emit(chunk) })
 }
 
 // ExportUnsealed gives what ExportImage does, in about half the bytes and ten times the time.
@@ -33,39 +30,50 @@ func (s *Store) ExportUnsealed(emit func(chunk []byte) error) error {
 
 // export emits the history that have lacks, and then gives each row that has changed since a generation to visit, unless that is nil.
 func (s *Store) export(have frontier.Frontier, since generation, withSealed bool, visit func(x *export, row int), emit func([]byte) error) error {
-	stripe := s.mu.read()
 	x := export{store: s, have: have, emit: emit}
-	archive, pools, rows := s.history.archive, s.history.pools, s.states.rows.len
-	if visit == nil {
-		rows = 0
+	defer x.out.release()
+	rows, err := x.history(withSealed)
+	if err == nil && withSealed {
+		err = x.outlivedWrites()
 	}
+	if err == nil && visit != nil {
+		changed, _ := x.changedRows(rows, since)
+		err = x.listedRows(changed, visit)
+	}
+	if err != nil {
+		return err
+	}
+	return x.flush()
+}
+
+// history goes first, so that a receiver never hides a loser before it has archived it. It tells how many rows there were at its start.
+func (x *export) history(withSealed bool) (rows int, _ error) {
+	s := x.store
+	stripe := s.mu.read()
+	archive, pools, rows := s.history.archive, s.history.pools, s.states.rows.len
 	var sizes []int
 	for _, p := range pools {
 		sizes = append(sizes, p.entries.len)
 	}
 	stripe.RUnlock()
-	defer x.out.release()
-
-	// History goes first, so that a receiver never hides a loser before it has archived it.
 	if withSealed && archive != nil {
 		if err := x.sealedLosers(archive); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	for n, p := range pools {
 		if err := x.pass(sizes[n], func(i int) bool { return x.loserLocked(p, i) }); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	if withSealed {
-		if err := x.outlivedWrites(); err != nil {
-			return err
-		}
+	return rows, nil
+}
+
+func (x *export) flush() error {
+	if x.out.empty() {
+		return nil
 	}
-	if err := x.changedRows(rows, since, visit); err != nil || x.out.empty() {
-		return err
-	}
-	return emit(x.out.finish())
+	return x.emit(x.out.finish())
 }
 
 type export struct {
@@ -109,24 +117,32 @@ func (x *export) pass(n int, visit func(i int) bool) error {
 	return nil
 }
 
-// changedRows is pass for the rows of states. It fetches the cells of a group together.
-func (x *export) changedRows(rows int, since generation, visit func(x *export, row int)) error {
-	t, fetchedTo := &x.store.states, 0
-	changed := func(row int) bool { return !t.unused.has(row) && t.rows.at(row).changed >= since }
-	return x.pass(rows, func(row int) bool {
-		if !changed(row) {
-			return false
-		}
-		if row >= fetchedTo {
-			group := make([]uint32, 0, groupSize)
-			for fetchedTo = row; fetchedTo < min(rows, row+rowsPerTurn) && len(group) < groupSize; fetchedTo++ {
-				if changed(fetchedTo) {
-					group = append(group, uint32(fetchedTo))
-				}
+// changedRows lists those of the first rows that have changed since a generation, and adds up their cells. It reads none of those.
+func (x *export) changedRows(rows int, since generation) (changed []uint32, bytes int) {
+	t := &x.store.states
+	for first := 0; first < rows; first += rowsPerTurn {
+		stripe := x.store.mu.read()
+		for row := first; row < min(rows, first+rowsPerTurn); row++ {
+			if !t.unused.has(row) && t.rows.at(row).changed >= since {
+				changed, bytes = append(changed, uint32(row)), bytes+len(t.cell(t.rows.at(row).at))
 			}
-			t.prefetchRows(group)
 		}
-		visit(x, row)
+		stripe.RUnlock()
+	}
+	return changed, bytes
+}
+
+// listedRows is pass for some rows of states. It fetches the cells of a group together.
+func (x *export) listedRows(rows []uint32, visit func(x *export, row int)) error {
+	t := &x.store.states
+	return x.pass(len(rows), func(i int) bool {
+		if i%groupSize == 0 {
+			var group [groupSize]uint32
+			t.prefetchRows(slices.DeleteFunc(group[:copy(group[:], rows[i:])], func(row uint32) bool { return t.unused.has(int(row)) }))
+		}
+		if !t.unused.has(int(rows[i])) {
+			visit(x, int(rows[i]))
+		}
 		return true
 	})
 }
@@ -174,10 +190,15 @@ func (x *export) loserLocked(p *pool, i int) bool {
 func (x *export) stateLocked(i int) {
 	t := &x.store.states
 	key, rest := t.key(t.cell(t.rows.at(i).at))
-	if state, _ := t.decode(&x.cells, rest); !state.Within(x.have) {
+	if state := x.decode(rest); !state.Within(x.have) {
 		x.key = key.append(x.key[:0])
 		x.out.add(record.Entry{Key: x.key, State: state})
 	}
+}
+
+func (x *export) decode(rest []byte) record.State {
+	state, _ := x.store.states.decode(&x.cells, rest)
+	return state
 }
 
 // Pack returns chunks whose Import has the same effect as applying batches.

@@ -60,6 +60,15 @@ func (f *Feed) Paused(peer string) bool {
 	return f.pause.paused && peer == f.parent || f.InTree(peer) && f.edge(peer).paused
 }
 
+// PausedChildren yields those that have fallen behind.
+func (f *Feed) PausedChildren(yield func(peer string) bool) {
+	for _, e := range f.edges {
+		if e.paused && !yield(e.peer) {
+			return
+		}
+	}
+}
+
 // readPause takes a neighbour's word.
 func (f *Feed) readPause(now time.Duration, e *edge, r *wire.Reader) {
 	p := pause{r.Bool(), r.Bool(), r.Uint()}

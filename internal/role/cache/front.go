@@ -51,7 +51,7 @@ type Config struct {
 	Want      func(asOf time.Duration)                         // asks for a proof. It may be nil
 	Answer    func(ticket, seq uint64) ([]record.Result, bool) // from the feed
 	Recent    iter.Seq[record.Batch]                           // likewise
-	Paused    func(peer string) bool                           // likewise
+	Paused    iter.Seq[string]                                 // the neighbours that have left it
 	TellBelow func(msg []byte)                                 // the keepers that get the feed through this node
 	IsMate    func(peer string) bool                           // of this site. It may be nil
 }

@@ -28,7 +28,7 @@ const (
 	othersRowBytes = 512
 )
 
-// A rowLog has the rows that have changed since a caller began to use collections over a thin link.
+// A rowLog has the rows that have changed since a caller left the feed.
 type rowLog struct {
 	noted    frontier.Frontier // the batches so far
 	entire   frontier.Frontier // those of which it has all the rows, whichever their collection
@@ -54,10 +54,12 @@ type changedRows struct {
 
 // Applied takes each batch that has entered the node's copy.
 func (d *Desk) Applied(now time.Duration, b record.Batch) {
-	for peer, log := range d.rowLogs {
-		if d.front.Paused(peer) {
-			log.neededAt = now
+	for peer := range d.front.Paused { // by the time that it uses a collection, the batches that it has missed may be gone
+		if d.rowLogs[peer] != nil || d.front.Replica.Store().HasCollections() {
+			d.rowLogOf(now, peer)
 		}
+	}
+	for peer, log := range d.rowLogs {
 		if log.note(b); now-log.neededAt > fresh.MaxAge {
 			delete(d.rowLogs, peer)
 		}

@@ -265,7 +265,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
 		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock, Way: func() int64 { return n.clock.Way() }, Trails: n.trails, Want: n.relay.Want,
-		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.Paused, TellBelow: n.tellBelow, IsMate: n.isMate})
+		Answer: n.feed.Answer, Recent: n.feed.RecentBatches, Paused: n.feed.PausedChildren, TellBelow: n.tellBelow, IsMate: n.isMate})
 	n.front.Lent, n.front.LeadsSaved, n.front.Bequeathed, n.lenders.startedAt = n.lent, n.leadsSaved, n.bequeathed, now
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()

@@ -144,7 +144,7 @@ func (f Frontier) Union(g Frontier) Frontier {
 // Minus is what f holds and g lacks.
 func (f Frontier) Minus(g Frontier) Frontier {
 	var out Frontier
-	for _, r := range f {
+	for i, r := range f {
 		for len(g) > 0 && g[0].before(r) {
 			g = g[1:]
 		}
@@ -153,19 +153,41 @@ func (f Frontier) Minus(g Frontier) Frontier {
 				break
 			}
 			if r.First < cut.First {
-				out = append(out, Range{r.Origin, r.First, cut.First - 1})
+				out = out.with(Range{r.Origin, r.First, cut.First - 1}, len(f)-i)
 			}
 			r.First = cut.Last + 1
 		}
 		if r.Len() > 0 {
-			out = append(out, r)
+			out = out.with(r, len(f)-i)
 		}
 	}
 	return out
 }
 
 // Intersect is what both f and g hold.
-func (f Frontier) Intersect(g Frontier) Frontier { return f.Minus(f.Minus(g)) }
+func (f Frontier) Intersect(g Frontier) Frontier {
+	var out Frontier
+	for len(f) > 0 && len(g) > 0 {
+		a, b := f[0], g[0]
+		if both := (Range{a.Origin, max(a.First, b.First), min(a.Last, b.Last)}); a.Origin == b.Origin && both.Len() > 0 {
+			out = out.with(both, min(len(f), len(g)))
+		}
+		if a.Origin < b.Origin || a.Origin == b.Origin && a.Last < b.Last {
+			f = f[1:]
+		} else {
+			g = g[1:]
+		}
+	}
+	return out
+}
+
+// with appends r to a frontier that is being made, and has about so many ranges to come.
+func (f Frontier) with(r Range, toCome int) Frontier {
+	if f == nil {
+		f = make(Frontier, 0, toCome)
+	}
+	return append(f, r)
+}
 
 // Len is the number of records in f.
 func (f Frontier) Len() uint64 {

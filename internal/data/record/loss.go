@@ -57,9 +57,10 @@ func (s State) Losing() []Sibling {
 }
 
 func (v *view) losing() (losers []Sibling) {
+	victor := v.victor()
 	for i := range v.cells {
 		if c := &v.cells[i]; c.beaten && c.runs() && !c.base.aged && !c.Sibling.life.did(expired) {
-			losers = append(losers, c.losing(v.victor(), outranked))
+			losers = append(slices.Grow(losers, len(v.cells)-i), c.losing(victor, outranked))
 		}
 	}
 	slices.SortFunc(losers, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })

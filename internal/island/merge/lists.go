@@ -31,6 +31,7 @@ type lists struct {
 	pieces map[string]piece // the last that each peer was sent
 
 	wantedSince time.Duration // or 0
+	listsAt     time.Duration // when they are next looked at, unless a piece or a question comes first
 }
 
 // A piece notes how much live traffic a link had carried when it went.
@@ -70,6 +71,10 @@ func (s *Scout) stepLists(now time.Duration, wanted frontier.Frontier, hosting b
 		s.wantedSince, s.pieces = 0, nil
 		return
 	}
+	if now < s.listsAt {
+		return
+	}
+	s.listsAt = now + lookEvery
 	held := s.Replica.Held()
 	if len(wanted) == 0 {
 		s.wantedSince = 0
@@ -102,7 +107,7 @@ func (s *Scout) stepLists(now time.Duration, wanted frontier.Frontier, hosting b
 }
 
 func (s *Scout) setShelf(shelf []*list) {
-	s.shelf, s.shared = shelf[max(0, len(shelf)-maxLists):], nil
+	s.shelf, s.shared, s.listsAt = shelf[max(0, len(shelf)-maxLists):], nil, 0
 	for _, l := range s.shelf {
 		s.shared = append(s.shared, l.KeyList)
 	}

@@ -16,6 +16,8 @@ const (
 	askAgain = time.Second
 	// questionLife is how long a node works on a neighbour's request for a list that is not asked again.
 	questionLife = 3 * askAgain
+	// routeLife is how long the way to some records is trusted while the tree stays. Finding it takes a look at every holder.
+	routeLife = 100 * time.Millisecond
 )
 
 // ScoutConfig is fixed for the life of a Scout.
@@ -83,8 +85,10 @@ func (s *Scout) Message(now time.Duration, peer string, kind byte, r *wire.Reade
 	switch kind {
 	case wire.KindWhichKeys:
 		s.onWhichKeys(now, peer, r)
+		s.listsAt = 0
 	case wire.KindKeys:
 		s.onKeys(now, peer, r)
+		s.listsAt = 0
 	case wire.KindWhatStates:
 		s.onWhatStates(now, peer, r)
 	case wire.KindStates:
@@ -95,12 +99,15 @@ func (s *Scout) Message(now time.Duration, peer string, kind byte, r *wire.Reade
 
 // Step asks and answers. The node lacks wanted, and would like to know its keys.
 func (s *Scout) Step(now time.Duration, wanted frontier.Frontier, hosting bool) {
-	if now-s.routedAt >= lookEvery {
+	if now-s.routedAt >= routeLife {
 		s.routes, s.routedAt = nil, now
 	}
 	s.stepLists(now, wanted, hosting)
 	s.stepStates(now)
 }
+
+// TreeChanged has the ways to records found again.
+func (s *Scout) TreeChanged() { s.routes = nil }
 
 func (s *Scout) towards(records frontier.Frontier) []Leg {
 	i := slices.IndexFunc(s.routes, func(r route) bool { return slices.Equal(r.records, records) })

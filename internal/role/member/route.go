@@ -65,6 +65,9 @@ func (n *Node) findRoute() {
 	if next.parent != n.route.parent && n.route.crosses { // they go again by the new route, which may share a radio with this one
 		n.links.Discard(n.route.parent, link.Write, isRequests)
 	}
+	if next.tree != n.route.tree {
+		n.scout.TreeChanged()
+	}
 	n.route, n.keeping.keeperStale = next, true
 	n.placeGranter()
 	n.broker.Keep()

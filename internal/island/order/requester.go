@@ -213,7 +213,8 @@ func (q *Requester) Follow(o *epoch.Opening) {
 		q.current.noResults = refusal.NoKeeper
 	}
 	// The path changes with the host, but busy nodes stay as slow. A backlog that was sent as if they were not would end uncertain.
-	q.sender = sender{round: 1, answerTime: max(q.answerTime-smoothed(q.roundTrip), 0), window: sendWindow{rate: q.window.rate}}
+	queues := func(took smoothed) smoothed { return max(took-smoothed(q.roundTrip), 0) }
+	q.sender = sender{round: 1, answerTime: queues(q.answerTime), window: sendWindow{rate: q.window.rate, took: queues(q.window.took)}}
 }
 
 // takeBack removes the calls that the series' epoch never ordered.
@@ -329,6 +330,9 @@ func (q *Requester) giveUp(s *series, due time.Duration) {
 		switch {
 		case c.answered:
 		case c.Deadline <= due:
+			if s == q.current {
+				q.window.givenUp += c.size
+			}
 			s.release(c)
 			q.answer(c, q.uncertain(c, s.epoch.Tag()))
 		default:

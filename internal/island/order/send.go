@@ -150,7 +150,7 @@ func (q *Requester) backlogMargin() time.Duration {
 // tooLate reports whether a call has waited so long that its answer may miss its deadline.
 // The first quarter of its time is always early enough, or none would be sent.
 func (q *Requester) tooLate(now time.Duration, c *call) bool {
-	needs := q.answerBound(now)
+	needs := max(q.answerBound(now), time.Duration(q.window.took)*5/4)
 	needs += max(q.backlogMargin(), (needs-2*q.roundTrip)/2) // queues may grow, but not the path
 	return c.Deadline-now < min(needs, (c.Deadline-c.cameAt)*3/4)
 }

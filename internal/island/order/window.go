@@ -6,7 +6,9 @@ import "time"
 // Once they outlast a write's life, the island does all its work for writes that have already ended uncertain.
 type sendWindow struct {
 	tally
-	rate float64 // of answered bytes, while the latest answer was on its way
+	rate    float64 // of answered bytes, while the latest answer was on its way
+	givenUp int
+	took    smoothed // by all answers, with their waits for keys' states
 }
 
 // A tally counts requests by their Cost.
@@ -17,21 +19,25 @@ func (w *sendWindow) send(c *call) {
 	c.tally = w.tally
 }
 
-// answer takes the newest request that has been answered. None before it is still on its way.
-func (w *sendWindow) answer(now time.Duration, c *call) {
-	w.answered = c.tally.sent
-	w.rate = float64(w.answered-c.tally.answered) / max(now-c.sentAt, time.Millisecond).Seconds()
+// answer takes any request that has had one. It is the newest, unless it has waited at the host for a key's state.
+func (w *sendWindow) answer(now time.Duration, c *call, newest bool) {
+	w.answered += c.size
+	w.took.add(now - c.sentAt)
+	if newest {
+		w.rate = float64(w.answered-c.tally.answered) / max(now-c.sentAt, time.Millisecond).Seconds()
+	}
 }
 
 // windowIsFull limits nothing while answers come in half the time that it allows them. That leaves a write time for a change of host.
 // It allows more in a merge, whose busy relays make answers slow at any load, so that a smaller window would only save fewer writes.
+// It counts the writes that wait at the host, which in a merge of hot keys can be most of them.
 func (q *Requester) windowIsFull(next *call) bool {
-	calls, span := q.current.onTheirWay(), next.wholeLife()/2
+	w, span := &q.window, next.wholeLife()/2
 	if q.coming != nil {
 		span = next.wholeLife() * 2 / 3
 	}
-	if len(calls) == 0 || time.Duration(q.answerTime) < span/2 {
+	if q.current.open == 0 || time.Duration(q.answerTime) < span/2 {
 		return false
 	}
-	return float64(q.window.sent-calls[0].tally.sent) > float64(q.window.rate*span.Seconds())+BulkBytes
+	return float64(w.sent-w.answered-w.givenUp) > float64(w.rate*span.Seconds())+BulkBytes
 }

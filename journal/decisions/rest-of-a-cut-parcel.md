@@ -1,10 +1,5 @@
 # Any keeper can build the rest of a cut parcel
 
-**This is [a patch](rest-of-a-cut-parcel.patch), and not yet in the product.** Its own tests and the case below pass. But it moves the timing of every merge in the simulator, and two scripts then failed that I did not trace to their end:
-
-- `TestCollectionsShowNoHalfOfAWriteThroughCutMerges`, on one build's seed 1. All six copies had the same fingerprint. Each had the same six hidden rows of one hash, which its head called done with. But the host's tidier had marked the hash as done, with nothing waiting, so they stayed. That looks like a fault of the tidier which the timing brought out, but it has not been seen without the patch.
-- `TestASiteThatRejoinsOverAThinLinkReadsItsOwnCollections`, on another's seed 1: after a cut, the far site refused its hash.
-
 **Problem.** A cut transfer resumed only by its parcel's name, and both ends dropped that parcel after a minute. A site that lacked 6 MB, with spells of 22 s at 2 Mbit/s and 65 s between them, never caught up (`merges/copy-starts-again-after-a-long-outage`). Nor could a link that came back at another keeper go on.
 
 ## Options
@@ -28,6 +23,8 @@ A source that has all the old parcel's records leaves out the states of those lo
 - A list of survivors now marks its start, since the old chunks may end in half of one.
 
 **What failed.** With heads and members in the same lots, a sorted set's head came in the middle of its million members. Those before it were all judged in one turn, which took 2.3 s of the import's lock. Members now have the upper half of the lots. The hash first left out two bytes, which put a hundred numbered values of 60 KB in one lot.
+
+It first stayed a patch, since two scripts failed with its timing. One was [a fault of the row log](../bugs/row-log-began-too-late.md). In the other, `TestCollectionsShowNoHalfOfAWriteThroughCutMerges` on one build's seed 1, the host's tidier had marked a hash as done while six hidden rows stayed. That has not been seen since, and was not traced.
 
 ## Cost
 

@@ -49,8 +49,10 @@ The slow links had been flow control by accident. In `TestAnOverloadOfProcessors
 | The host orders one batch a pass while its standby's round is over 100 ms | 3,180 | 0.29 |
 | A keeper's window counts the writes that wait at the host (five seeds) | 3,270 | 0.22 |
 | Their waits count in what is too late to send, also in the next epoch | 3,420 | 0.15 |
+| A later base, where a keeper keeps its rate through a change of host (four seeds) | 3,450 | 0.20 |
+| That rate is divided among the islands that merge, and the window holds once queues take a quarter of its span (five seeds, all from 0.07 to 0.10) | 3,550 | 0.09 |
 
-There 150 to 250 questions a second held up 1,200 to 2,400 writes behind them, for 0.3 to 0.7 s. The window had taken all those for answered.
+There 150 to 250 questions a second held up 1,200 to 2,400 writes behind them, for 0.3 to 0.7 s. The window had taken all those for answered. And a new epoch got 8,000 writes in its first second, which was 2.5 s of its host's work. The last row's two changes were not run apart.
 
 ## What failed
 

@@ -213,8 +213,10 @@ func (q *Requester) Follow(o *epoch.Opening) {
 		q.current.noResults = refusal.NoKeeper
 	}
 	// The path changes with the host, but busy nodes stay as slow. A backlog that was sent as if they were not would end uncertain.
+	// One host now does the work of each of the parents' hosts.
+	rate := q.window.rate / float64(max(len(o.Parents), 1))
 	queues := func(took smoothed) smoothed { return max(took-smoothed(q.roundTrip), 0) }
-	q.sender = sender{round: 1, answerTime: queues(q.answerTime), window: sendWindow{rate: q.window.rate, took: queues(q.window.took)}}
+	q.sender = sender{round: 1, answerTime: queues(q.answerTime), window: sendWindow{rate: rate, took: queues(q.window.took)}}
 }
 
 // takeBack removes the calls that the series' epoch never ordered.

@@ -28,7 +28,7 @@ func (w *sendWindow) answer(now time.Duration, c *call, newest bool) {
 	}
 }
 
-// windowIsFull limits nothing while answers come in half the time that it allows them. That leaves a write time for a change of host.
+// windowIsFull limits nothing while answers come in half the time that it allows them, and queues take under a quarter. That leaves a write time for a change of host.
 // It allows more in a merge, whose busy relays make answers slow at any load, so that a smaller window would only save fewer writes.
 // It counts the writes that wait at the host, which in a merge of hot keys can be most of them.
 func (q *Requester) windowIsFull(next *call) bool {
@@ -36,7 +36,8 @@ func (q *Requester) windowIsFull(next *call) bool {
 	if q.coming != nil {
 		span = next.wholeLife() * 2 / 3
 	}
-	if q.current.open == 0 || time.Duration(q.answerTime) < span/2 {
+	slow := time.Duration(q.answerTime) >= span/2 || time.Duration(w.took)-q.roundTrip >= span/4
+	if q.current.open == 0 || !slow {
 		return false
 	}
 	return float64(w.sent-w.answered-w.givenUp) > float64(w.rate*span.Seconds())+BulkBytes

@@ -5,7 +5,7 @@
 | Build | Shared keys | The merge took, s | Longest with no write, s |
 |---|---|---|---|
 | Before | 3,000 | Over 90 | 57 |
-| [The patch](many-islands-at-once.patch), and imports at once | 3,000 | Over 90 | 90 |
+| Cheaper looks for holders (now in the product), and imports at once | 3,000 | Over 90 | 90 |
 | Also short turns for imports | None | 24 | 20 |
 | The same, paced, with fewer adverts, on busier cores | None | 36 | 31 |
 
@@ -13,9 +13,9 @@
 
 | Cost | Share of the nodes' time | What would lift it |
 |---|---|---|
-| Finding the holders of what a node lacks, in each pass | 15%; 4% with the patch | The patch |
+| Finding the holders of what a node lacks, in each pass | 15%; 4% now | Done |
 | Adverts. Each parcel that a keeper joined before the host changed its account | 15 to 25% | Not measured since accounts were changed |
 | Joins of shared keys. Each of 60 keepers joins each key 29 times, at about 20 µs. Over half is listing its losers, to find that none was dropped | 20 to 25%, and over 100 s in all | Look for orphans only if a join drops a sibling, or the key has two settled ones |
 | Go's scheduler, since a long job gives a node four threads | 10% | Two threads for a small parcel |
 
-Writes and reads stop because each of 15 hops then waits about 100 ms for a processor, so a proof is too old when it comes. The patch alone ends no broken promise, so it is not in the product.
+Writes and reads stop because each of 15 hops then waits about 100 ms for a processor, so a proof is too old when it comes.

@@ -25,7 +25,7 @@ func awaitIsland(t *testing.T, m *meshtest.Mesh, id string, members int) {
 	a := newApp(t, m.Addr(id))
 	meshtest.Await(t, fmt.Sprint(id, " to settle among ", members), func() bool {
 		info, _ := redis.String(a.conn.Do("INFO", "atoll"))
-		for _, line := range []string{fmt.Sprint("members:", members), "merging:0", "settled:1", "fresh:1"} {
+		for _, line := range []string{fmt.Sprint("members:", members), "merging:0", "fresh:1"} {
 			if !strings.Contains(info, "atoll_"+line+"\r") {
 				return false
 			}

@@ -96,7 +96,7 @@ func TestKeysAndRandomKeyReadPastAPage(t *testing.T) {
 func TestWhatRedisWouldRunIsRefusedWithItsReason(t *testing.T) {
 	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
 		w, prefix := dial(t, addr, 2), meshtest.Prefix(t)
-		for _, step := range [][2]string{{"RPUSH ~k 1", "both sides of a split"}, {"FLUSHDB", "-NOPERM"}, {"FLUSHALL ASYNC", "-NOPERM"},
+		for _, step := range [][2]string{{"HEXPIRE ~k 5 FIELDS 1 f", "no deadline of its own"}, {"FLUSHDB", "-NOPERM"}, {"FLUSHALL ASYNC", "-NOPERM"},
 			{"SETRANGE ~k 65536 x", "limit is 65536"}, {"SETRANGE ~k 65535 x", ":65536"}, {"APPEND ~k x", "limit is 65536"}, {"STRLEN ~k", ":65536"}, {"LCS ~k ~k", "too large"}} {
 			if got := w.pipeline(words(step[0], prefix))[0]; !strings.Contains(got, step[1]) {
 				t.Errorf("%s gave %q, want %q in it", step[0], got, step[1])

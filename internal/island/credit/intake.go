@@ -13,6 +13,9 @@ const (
 	spansInLife = 5
 	// A span has failed if more than this share of its writes ran out of time. So many in a row are an overload.
 	failingShare, failingSpans = 0.125, 4
+	// DrainLives is for how many of a write's lives the backlog of a split may last, before it counts as an overload.
+	// It goes oldest first, whereas an overload's refusals fall on any write, and so on some again and again.
+	DrainLives = 3
 	// leastWindow spares a node that writes little, and lets one that has saved nothing try again.
 	leastWindow = 1536
 	// LeastPause holds back a refusal, so that several share a send.
@@ -39,6 +42,7 @@ type Intake struct {
 	rate         float64 // of saved bytes
 	epoch        string
 	failingSince time.Duration // or 0
+	drainedBy    time.Duration // see DrainLives
 
 	admitted, refused float64 // writes, halved each second
 	countedAt         time.Duration
@@ -61,6 +65,9 @@ func (in *Intake) Note(now time.Duration, e Endings, epoch string) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.span = Endings{in.span.Writes + e.Writes, in.span.TimedOut + e.TimedOut, in.span.SavedBytes + e.SavedBytes}
+	if e.TimedOut > 0 && epoch == "" {
+		in.drainedBy = now + DrainLives*in.Life
+	}
 	elapsed, length := now-in.from, in.Life/spansInLife
 	if elapsed < length {
 		return
@@ -69,7 +76,7 @@ func (in *Intake) Note(now time.Duration, e Endings, epoch string) {
 	failing := float64(in.span.TimedOut) > failingShare*float64(in.span.Writes)
 	// The backlog of an election ends by itself, and does best to wait in order.
 	switch {
-	case !failing || epoch == "" || epoch != in.epoch:
+	case !failing || epoch == "" || epoch != in.epoch || now < in.drainedBy:
 		in.failingSince = 0
 	case in.failingSince == 0:
 		in.failingSince = now - length

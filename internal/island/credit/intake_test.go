@@ -26,10 +26,14 @@ func TestOnlyWritesThatGoOnFailingUnderOneHostAreAnOverload(t *testing.T) {
 		{5 * time.Second, 10, "1", false},
 		{time.Second, 100, "1", false},
 		{5 * time.Second, 100, "", false},
-		{1500 * time.Millisecond, 50, "2", false}, // the election's backlog
-		{time.Second, 0, "2", false},
+		{DrainLives * life, 50, "2", false}, // the split's backlog
 		{life + life/5, 50, "2", true},
 		{2 * life, 0, "2", false},
+		{time.Second, 0, "", false},
+		{1500 * time.Millisecond, 50, "3", false}, // that of an election in which no write ran out of time
+		{time.Second, 0, "3", false},
+		{life + life/5, 50, "3", true},
+		{2 * life, 0, "3", false},
 	} {
 		if endFor(in, &now, step.lasts, step.timedOut, step.epoch); in.Overloaded(now, false) != step.want {
 			t.Fatalf("wrong after %+v", step)

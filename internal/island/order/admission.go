@@ -31,6 +31,7 @@ type demand struct {
 	usual                float64 // bytes sent in a span. It falls slowly, so a short loss of capacity counts as a stall
 	excess               bool    // in the last span
 	overloaded           bool
+	drainedBy            time.Duration // no overload begins before; see credit.DrainLives
 }
 
 func (d *demand) came(c *call) {
@@ -44,12 +45,12 @@ func (d *demand) came(c *call) {
 // step takes the bytes that are held, and how long the oldest of them may wait in all.
 func (d *demand) step(now time.Duration, held int, life time.Duration) {
 	spans := float64(now-d.from) / float64(demandSpan)
-	sent, next := float64(d.sent)/spans, demand{from: now}
+	sent, next := float64(d.sent)/spans, demand{from: now, drainedBy: d.drainedBy}
 	next.excess = d.sent > 0 && float64(d.fresh)/spans > 1.25*max(sent, d.usual)
 	if d.overloaded {
 		next.overloaded = d.sent > 0 && d.fresh+d.retried > d.sent*9/8
 	} else {
-		next.overloaded = d.excess && next.excess && float64(held) > sent*float64(life/2)/float64(demandSpan)
+		next.overloaded = now >= d.drainedBy && d.excess && next.excess && float64(held) > sent*float64(life/2)/float64(demandSpan)
 	}
 	if next.usual = d.usual + (sent-d.usual)/40; sent > d.usual {
 		next.usual = d.usual + (sent-d.usual)/4
@@ -60,8 +61,11 @@ func (d *demand) step(now time.Duration, held int, life time.Duration) {
 // Overloaded reports that writes come faster than the island takes them, so that the excess is being refused.
 func (q *Requester) Overloaded(time.Duration) bool { return q.demand.overloaded }
 
-func (q *Requester) weighDemand(now time.Duration) {
+func (q *Requester) weighDemand(now time.Duration, hasHost bool) {
 	oldest := q.waiting.oldest()
+	if !hasHost && oldest != nil && now-oldest.cameAt > oldest.life()/2 {
+		q.demand.drainedBy = now + credit.DrainLives*oldest.life()
+	}
 	if now-q.demand.from >= demandSpan {
 		var life time.Duration
 		if oldest != nil {

@@ -266,7 +266,7 @@ func (q *Requester) step(now time.Duration, route Route) (next time.Duration) {
 	if route.Begun && !q.begun {
 		q.begin(now, route.Skipped)
 	}
-	if q.weighDemand(now); q.open == 0 && len(q.earlier) == 0 {
+	if q.weighDemand(now, route.Confirmed); q.open == 0 && len(q.earlier) == 0 {
 		return math.MaxInt64
 	}
 	if now >= q.sweepAt {

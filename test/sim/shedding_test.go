@@ -76,3 +76,16 @@ func TestAMembersLoserStaysForASiteThatHasOnlyItsWinner(t *testing.T) {
 		b.await(mergeLimit, "the unseen score shows", func(m *Machine) bool { return strings.HasPrefix(b.contents(m, "teams"), "ana=2") })
 	})
 }
+
+func TestSmallLosersGoWholeOnceAllNodesHaveThem(t *testing.T) {
+	onSeeds(t, pairAndThree, freeing(), func(b bench) {
+		b.cutOffA()
+		b.set("a-0", "beds", "11")
+		b.Run(time.Second)
+		b.set("b-0", "beds", "12")
+		b.Do("{do: heal}")
+		b.awaitValues("beds", "12", "11")
+		b.await(30*time.Second, "the loser is archived", func(m *Machine) bool { return !m.Node.Store().State([]byte("beds")).Forked() })
+		b.awaitValues("beds", "12", "11")
+	})
+}

@@ -31,5 +31,5 @@ func (s State) BothWays() (short, full string) {
 // CountsOn is the start of the version of any loser that is on the base of the value of s.
 func (s State) CountsOn() string { return string(s.winner().base.appendPrefix(nil)) }
 
-// AllSpare is Spare, for values of any length.
-func (s State) AllSpare() []Sibling { return s.spareOver(-1) }
+// SpareOfAnySize is Spare while a node is away.
+func (s State) SpareOfAnySize() Spare { return s.spare(nil, 0) }

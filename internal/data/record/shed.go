@@ -18,20 +18,31 @@ func ShedOp(key []byte) Op { return Op{Kind: Tidy, Key: key, Delta: shedding} }
 // Sheds reports whether op is from ShedOp.
 func (op *Op) Sheds() bool { return op.Kind == Tidy && op.Delta == shedding }
 
-// huskBytes is about what is left of a string's loser.
-const huskBytes = 20
+// leastHusked is the value whose removal saves more than its husk and its entry in the history's index take.
+const leastHusked = 80
 
-// Spare lists the losers of a string whose values are worth archiving. The mark that each gets must not show in the version.
-func (s State) Spare() []Sibling { return s.spareOver(huskBytes) }
+// Spare is some losers that a chore may archive.
+type Spare struct {
+	Losers []Sibling
+	// husks says that they must keep their places. A write that has not seen them can give their key a version that lists them, and that must not fall.
+	husks bool
+}
 
-func (s State) spareOver(size int) []Sibling {
-	losers := slices.DeleteFunc(s.looseLosers(), func(a Sibling) bool { return len(a.base.value) <= size || !a.base.isText() })
+// Spare gives those of a string. They go whole once every node has been heard with all its cells, unless an end may yet list them. gone may be nil.
+func (s State) Spare(gone Gone) Spare { return s.spare(gone, leastHusked) }
+
+func (s State) spare(gone Gone, leastHusked int) Spare {
+	losers := s.looseLosers()
 	if len(losers) == 0 {
-		return nil
-	} else if v := s.view(); !v.hasPlainVersion() || !v.winner.base.mayBePlain() {
-		return nil
+		return Spare{}
 	}
-	return losers
+	switch v := s.view(); {
+	case !v.hasPlainVersion() || !v.winner.base.mayBePlain():
+		return Spare{}
+	case gone != nil && v.due() == 0 && !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !gone(nil, a.Dot) }):
+		return Spare{Losers: losers}
+	}
+	return Spare{slices.DeleteFunc(losers, func(a Sibling) bool { return len(a.base.value) < leastHusked || !a.base.isText() }), true}
 }
 
 // looseLosers is Losing, or none if an end, a write in doubt or a loser's change of deadline has a part in s.
@@ -53,25 +64,24 @@ func (s Sibling) isEntangled() bool {
 
 // Spare is State.Spare for a row. A member's loser shows once a DEL takes only its winner. So all the cells
 // must be of one life, and every node must have been heard with all of them, or have been told of none.
-func (h *Head) Spare(t Type, row State, gone Gone) []Sibling {
+func (h *Head) Spare(t Type, row State, gone Gone) Spare {
 	if !row.Forked() || t == TypeStream || gone == nil || h.Hides(t, row) || h.Lacks(row) {
-		return nil
+		return Spare{}
 	}
 	writes := slices.Collect(row.Writes)
 	for _, a := range row.siblings {
 		if !a.exists() || a.isOld() || a.in != row.siblings[0].in || !gone(writes, a.Dot) {
-			return nil
+			return Spare{}
 		}
 	}
-	return row.looseLosers()
+	return Spare{Losers: row.looseLosers()}
 }
 
-// Shed is the record at dot that archives some spare losers of a key. It shares no memory with s.
-// A string's stay as husks, since another island's version may list them, and must not fall.
-func (s State) Shed(key []byte, losers []Sibling, dot frontier.Dot) State {
-	left := slices.Clone(s.without(losers).siblings)
+// Shed is the record at dot that archives them. It shares no memory with s.
+func (s State) Shed(spare Spare, dot frontier.Dot) State {
+	left := slices.Clone(s.without(spare.Losers).siblings)
 	for _, a := range s.siblings {
-		if among(losers)(a.Dot) && !IsRow(key) {
+		if spare.husks && among(spare.Losers)(a.Dot) {
 			left = append(left, a.marked(archived, dot))
 		}
 	}

@@ -21,11 +21,11 @@ func withSheds(t *rapid.T, steps []recordtest.Step) (writes, all []recordtest.St
 	var archived []record.Sibling
 	for i, s := range rapid.Permutation(writes).Draw(t, "host's order") {
 		state, archived = record.Join(state, s.After), append(archived, s.Hidden...)
-		if losers := state.AllSpare(); len(losers) > 0 {
-			next := state.Shed([]byte(recordtest.Keys[0]), losers, frontier.Dot{Origin: frontier.Origin(1 + i), Seq: 1})
+		if spare := state.SpareOfAnySize(); len(spare.Losers) > 0 {
+			next := state.Shed(spare, frontier.Dot{Origin: frontier.Origin(1 + i), Seq: 1})
 			next = record.ReadState(wire.NewReader(next.Append(nil)))
 			if next.Version() != state.Version() || show(next) != show(state) || next.Deadline() != state.Deadline() ||
-				!reflect.DeepEqual(next.Conflicts(slices.Concat(archived, losers)), state.Conflicts(archived)) {
+				!reflect.DeepEqual(next.Conflicts(slices.Concat(archived, spare.Losers)), state.Conflicts(archived)) {
 				t.Fatalf("%v has become %v", state, next)
 			}
 			all = append(all, recordtest.Step{After: next})

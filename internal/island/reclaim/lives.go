@@ -14,6 +14,7 @@ const heardEvery = 40
 // lives is a host's part in letting lives go while nodes are away.
 type lives struct {
 	holders record.Holders
+	asked   bool // somebody needs them, though the store may have no lives
 	waited  bool // a write has kept a life that a round may let go
 	// claimed was held once the last claims were saved. Rounds go on until all have vouched for those, since a later report would void more.
 	claimed frontier.Frontier
@@ -28,7 +29,7 @@ func (r *Reclaimer) Holders() *record.Holders { return &r.holders }
 // Gone is a record.Gone.
 func (r *Reclaimer) Gone(births []frontier.Dot, notice frontier.Dot) bool {
 	hold := r.holders.HoldOfString(births, notice)
-	r.waited = r.waited || hold == record.HeldHere
+	r.waited, r.asked = r.waited || hold == record.HeldHere, r.asked || births == nil
 	return hold == record.NotHeld
 }
 
@@ -60,7 +61,7 @@ func HoldersOf(known *record.Absences, held frontier.Frontier, vouched map[strin
 
 func (r *Reclaimer) reviewHolders() {
 	// The host's own earlier answers do not count once it has doubts, as after a write-off.
-	if known := r.Store().Absences(); r.mayHaveLives() && r.Vouches(known.Claimed()) {
+	if known := r.Store().Absences(); (r.asked || r.mayHaveLives()) && r.Vouches(known.Claimed()) {
 		here, away := r.Census()
 		r.holders = HoldersOf(known, r.Held(), r.Vouched(), here, away)
 	}

@@ -44,7 +44,7 @@ func (n *Node) reviewLosers(now time.Duration) {
 		s.asked = false
 		return
 	}
-	// This estimate asks for the roll call that members' losers need, so only the next can begin a pass.
+	// This estimate asks for the roll call that most losers need, so only the next can begin a pass.
 	s.on, s.asked = own.SpareBytes(seed, n.gone) >= least && s.asked, true
 }
 

@@ -9,8 +9,8 @@ import (
 const (
 	// losersSampled rows tell the weight of all, to within about a tenth.
 	losersSampled = 256
-	// memberBytes is about what a member's loser takes in a cell, without its value.
-	memberBytes = 16
+	// loserBytes is about what a loser takes in a cell, without its value.
+	loserBytes = 16
 )
 
 // spareLosers gives those of a key that a chore may archive. None is only passing by in a merge.
@@ -19,9 +19,9 @@ func (s *Store) spareLosers(key []byte, state record.State, gone record.Gone) (l
 		return nil
 	} else if record.IsRow(key) {
 		t, _, _ := record.SplitRowKey(key)
-		losers = s.headOver(key).Spare(t, state, gone)
+		losers = s.headOver(key).Spare(t, state, gone).Losers
 	} else {
-		losers = state.Spare()
+		losers = state.Spare(gone).Losers
 	}
 	if !s.history.orphans.allLast(losers) {
 		return nil
@@ -62,7 +62,7 @@ func (s *Store) SpareBytes(seed uint64, gone record.Gone) (size int64) {
 			}
 			key, skip = t.keyAt(key, uint32(i*64+bits.TrailingZeros64(word))), stride
 			for _, loser := range s.spareLosers(key, t.lend(&loan, key), gone) {
-				size += int64(stride * (memberBytes*count(record.IsRow(key)) + loser.Size()))
+				size += int64(stride * (loserBytes + loser.Size()))
 			}
 		}
 		skip -= bits.OnesCount64(word)

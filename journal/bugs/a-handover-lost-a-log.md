@@ -9,3 +9,5 @@
 **Test.** `TestAHostThatHandsOverHasALogForTheNextSplit` had 2, 3 and 4 origins after its drops, and now has 2.
 
 **Cost.** One message of about 40 bytes at such a handover.
+
+**The same elsewhere.** When three islands meet, the middle one's host can open an epoch just as its standby answers a better caller. The standby declined, and the baton in that enlistment was lost: 7 or 8 times in 150 drops of `TestLongLifeFigures`, with no crash. It now sends it back (`TestAStandbyThatDeclinesGivesTheLogBack`). After that, 400 such drops added 4 origins. I did not trace those.

@@ -29,6 +29,14 @@ func (n *Node) noteReach(now time.Duration, p fresh.Proof) {
 	}
 }
 
+// standsDown reports that the node was elected while it served through another site, which is still in its island.
+// As a host it would be behind the link that the feed cannot cross. To say so any sooner would move the tree on that link.
+func (n *Node) standsDown() bool {
+	elected := n.elector.Elected() == n.cfg.ID && n.sentTo.Thin && n.view.Member(n.sentTo.Node) != nil
+	n.stoodDown = n.feed.OutOfReach() && (n.stoodDown || elected)
+	return n.stoodDown
+}
+
 // upstream is the source of a node that the feed cannot reach, or else the zero Source. The keepers around it are as far
 // behind, so its commands go up the tree until they come to one that the feed does reach.
 func (n *Node) upstream() cache.Source {

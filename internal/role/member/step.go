@@ -143,7 +143,7 @@ func sameSlice[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 |
 
 func (n *Node) announce(now time.Duration) {
 	standing := n.stepHealth(now)
-	if n.missedFreeing(now) || n.feed.OutOfReach() && n.route.parent != "" { // as a host, it would be behind that link
+	if n.missedFreeing(now) || n.standsDown() {
 		standing = min(standing, view.Lapsed)
 	}
 	leaving := n.retiring && !n.draining(now)

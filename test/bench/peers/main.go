@@ -36,6 +36,7 @@ type options struct {
 	systems, dir         string
 	atoll, valkey, etcd  string // programs
 	keys, ioThreads      int
+	sites                int // of Atoll, beside the host's
 	writers, readers     int // connections
 	warmUp, length, rest time.Duration
 
@@ -74,6 +75,7 @@ func main() {
 	flag.StringVar(&o.etcd, "etcd", "etcd", "etcd's program")
 	flag.IntVar(&o.keys, "keys", 2_000_000, "keys to store")
 	flag.IntVar(&o.ioThreads, "io-threads", 8, "Valkey's io-threads in valkey-threads")
+	flag.IntVar(&o.sites, "sites", 0, "more sites for Atoll's host to feed, with one keeper each")
 	flag.IntVar(&o.writers, "writers", 256, "connections that write")
 	flag.IntVar(&o.readers, "readers", 64, "connections that read")
 	flag.DurationVar(&o.warmUp, "warm-up", 500*time.Millisecond, "uncounted load before each figure")

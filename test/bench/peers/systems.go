@@ -13,9 +13,13 @@ import (
 // startAtoll measures at the host, as the others are measured at their leaders,
 // and at the node that is neither host nor standby, as most apps are. Features are timed at a cache too.
 func startAtoll(c *cluster, o *options) error {
-	ids, roles := []string{"a", "b", "c"}, []string{"keeper", "keeper", "keeper", "cache"}
+	ids, roles, sites := []string{"a", "b", "c"}, []string{"keeper", "keeper", "keeper"}, []string{"main", "main", "main"}
 	if o.features {
-		ids = append(ids, "d")
+		ids, roles, sites = append(ids, "d"), append(roles, "cache"), append(sites, "main")
+	}
+	for i := range o.sites {
+		name := fmt.Sprint("far", i)
+		ids, roles, sites = append(ids, name), append(roles, "keeper"), append(sites, name)
 	}
 	addrs, err := freeAddresses(3 * len(ids))
 	if err != nil {
@@ -28,7 +32,7 @@ func startAtoll(c *cluster, o *options) error {
 	}
 	pids := make([]int, len(ids))
 	for i, id := range ids {
-		args := []string{"serve", "--dir", filepath.Join(c.dir, id), "--id", id, "--ram-gib", strconv.Itoa(32 >> i),
+		args := []string{"serve", "--dir", filepath.Join(c.dir, id), "--id", id, "--ram-gib", strconv.Itoa(32 >> min(i, 3)), "--site", sites[i],
 			"--resp", addrs[i], "--listen", mesh[i], "--advertise", mesh[i], "--http", web[i], "--role", roles[i]}
 		if i > 0 {
 			args = append(args, "--seed", mesh[0], "--secret-file", filepath.Join(founder, "secret"))

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
@@ -135,6 +136,9 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 	}
 	if err != nil {
 		return err
+	}
+	if !f.node.Pprof {
+		runtime.MemProfileRate = 0 // its samples take half a percent of a node's time
 	}
 	var log *slog.Logger
 	queue := newLogQueue(cmd.ErrOrStderr(), func(lines int64) { log.Warn("the log was not being read, and lost lines", "lines", lines) })

@@ -36,7 +36,7 @@ Microseconds of the whole mesh for each write, on `atoll up --direct`. Each is o
 | `ZADD` and `ZPOPMIN` on ten keys | 321 | 1,155 |
 
 After that change, one hot hash of 100 fields took 360 to 650 with windows of 100 ms, and 1,300 to 2,000 with 20 ms. Release 0.5.0 takes 150 with either.
-A key carries its ended lives until a roll call, and each write decodes and encodes its whole head.
+A key carries its ended lives until a roll call, and each write decodes and encodes its whole head. That has since become [a quarter to a half cheaper](../decisions/the-hosts-ceiling.md), but still grows with the lives.
 
 ## The main job's first merge
 

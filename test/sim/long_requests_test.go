@@ -52,8 +52,9 @@ func TestARequestPaysForAllThatItLooksAt(t *testing.T) {
 		b.runs("a-2", "SADD s "+long+"; XGROUP CREATE jobs g 0 MKSTREAM")
 		b.repeat(50, "XADD jobs * n 1")
 		b.runs("a-2", "XREADGROUP GROUP g others STREAMS jobs >")
-		b.runs("a-2", numbered(40, "XGROUP DELCONSUMER jobs g idle#", ";")) // which pass the entries of others cheaply
-		for command, tooMany := range map[string]int{"SSCAN s 0 MATCH *" + long[:2000] + "b": 10, "XREADGROUP GROUP g me COUNT 1 STREAMS jobs 0": 300, "XAUTOCLAIM jobs g me 9999999 0 COUNT 500": 30} {
+		b.runs("a-2", numbered(40, "XGROUP DELCONSUMER jobs g idle#", ";")) // which do not look at the entries of others
+		b.runs("a-2", numbered(300, "XREADGROUP GROUP g me COUNT 1 STREAMS jobs 0", ";"))
+		for command, tooMany := range map[string]int{"SSCAN s 0 MATCH *" + long[:2000] + "b": 10, "XPENDING jobs g IDLE 9999999 - + 1 others": 30, "XAUTOCLAIM jobs g me 9999999 0 COUNT 500": 30} {
 			b.Run(2 * time.Second)
 			b.runs("a-2", command)
 			if o := b.runAll("a-2", numbered(tooMany, command, ";"))[0]; o.Reason.Code != refusal.Oversized {

@@ -23,7 +23,7 @@ One client that connects for each of 60 reads, on five nodes over loopback, on a
 | A keeper | 99.8, 99.9, 100.0 | 0.45, 0.54, 3.9 |
 | A cache | 99.8, 99.8, 99.9 | 0.70, 1.8, 0.44 |
 
-The cache's means were 13, 7 and 0.7 ms. I did not trace its slow ones. On a machine so crowded that the nodes ran on a beat, the p50 was 2 to 16 ms.
+The cache's means were 13, 7 and 0.7 ms. In a later run of 400 reads, the slow ones came in a row of 28, at 16 to 34 ms. That fits a node that has tried a [beat](beats.md), and then found that it has a lone client. One took 104 ms. On a machine so crowded that the nodes ran on a beat, the p50 was 2 to 16 ms.
 A cache also needs a round trip to its keeper, to learn that it has what the proof names.
 
 ## What it costs

@@ -54,3 +54,5 @@ With [the import's deadline](../decisions/when-a-parcel-is-joined.md) and [the k
 | The heal at 190 s | 3.41; 4.87 | 6.58; 6.82 |
 
 Nobody has traced it. Neither change has been measured alone at full size, and joining at once had raised such waits to 15 s. With 853 s of processor time withheld, every event still waited 12 to 14 s.
+
+It has since been [traced](../decisions/long-passes-and-links.md).

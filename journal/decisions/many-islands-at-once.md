@@ -19,3 +19,9 @@
 | Go's scheduler, since a long job gives a node four threads | 10% | Two threads for a small parcel |
 
 Writes and reads stop because each of 15 hops then waits about 100 ms for a processor, so a proof is too old when it comes.
+
+## Again, with imports that watch the copy's lag
+
+It still fails. On five cores, of which the nodes got 3.9, four of five apps saved nothing in the 36 s that were watched. The epoch opened after 3 s, and no link dropped.
+The islands take 2.5 cores before they meet. In the merge, joins were 23% of the time, half of that for listing losers. The loops were 50%, and no part of those was over 12%.
+So free joins would not be enough here. I left the listing of losers alone: it guards against losing one, and would gain an eighth.

@@ -37,6 +37,19 @@ One run of each on a crowded machine, so only the bytes are exact.
 
 In `TestACutParcelGoesOnAfterAnyOutageThroughAnyKeeper`, a parcel crosses in spells of 25 chunks from two keepers in turn, an hour apart, with writes between them.
 
+## Members by name
+
+A member's join is mostly cache misses in the trees of its index. So a stage has its members in the order of their names, and one collection's lie in 128 neighbouring lots. `BenchmarkMergeOfMembers`, 300,000 members, in µs of the thread's time. One run of each, side by side on a busy machine:
+
+| | Build: by rows; by names | Join: by rows; by names |
+|---|---|---|
+| A hash, added | 0.6; 1.0 | 3.4; 2.5 |
+| A hash, rewritten on both sides | 0.5; 1.1 | 5.9; 4.0 |
+| A sorted set, added | 0.6; 0.9 | 6.1; 4.0 |
+| A sorted set, rewritten on both sides | 0.5; 0.8 | 14.2; 9.1 |
+
+One keeper builds, and all join. A key takes 1.5, so that goal is missed. What is left of a sorted set's is the tree by score, which no order of names helps (about 30% of the four joins), the state's own join (25%), and its head's verdict (17%).
+
 ## Left
 
 The taker's chunks are in memory or a temporary file, so its restart loses them. The notes and history are one stage, so a link whose spells cannot carry those resumes only by name.

@@ -176,7 +176,7 @@ func (l *link) sendData(now time.Duration, backlog bool) {
 	// A symbol's header is no longer than a repair's.
 	room := l.frameRoom() - len(b) - repairHeader
 	most := min(room, l.packetSize()-symbolMargin)
-	bare := l.evens() && (backlog || l.rtt.short() || !l.redundant()) // if it is full, it needs no room for a repair
+	bare := l.evens() && (backlog || l.resendsSoon() || !l.redundant()) // if it is full, it needs no room for a repair
 	if bare {
 		most = evenSize - sealSize - len(b) + l.spareHeader(backlog)
 	}

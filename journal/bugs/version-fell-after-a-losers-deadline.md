@@ -13,3 +13,11 @@
 | A loser counts if its increments reach the winner | Chosen. A write that replaces it keeps the floor, or ranks above the winner. |
 
 **Test.** `TestACountersVersionRisesPastTheEndThatALoserGaveIt`.
+
+## A second shape
+
+Seed 447989028 lowered a version again, in one of about 90,000 histories. The loser had no deadline of its own, and another island's had ended it. So its only sign was the mark, and its own island's next increment replaced that.
+
+Now any loser whose floor is above the top base counts, with or without a deadline. Whatever replaces it keeps that floor or ranks higher, so the rule rests on nothing that can go. Only a forked counter with such increments gets another version, and a higher one.
+
+**Test.** `TestACountersVersionRisesPastALoserThatAnotherCellHasEnded`.

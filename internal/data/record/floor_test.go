@@ -89,3 +89,20 @@ func TestACountersVersionRisesPastTheEndThatALoserGaveIt(t *testing.T) {
 		}
 	}
 }
+
+// The loser's only sign of a deadline is its mark, and an island that has heard of neither counts on.
+func TestACountersVersionRisesPastALoserThatAnotherCellHasEnded(t *testing.T) {
+	north, south, west, east := newHost(1), newHost(2), newHost(3), newHost(4)
+	south.do(1, set("0"))
+	west.state = south.state
+	east.do(2, set("10"))
+	west.do(3, record.Op{Kind: record.Incr, Delta: 1, Floor: 25})
+	south.do(30, expireAt(minute(1)))
+	north.state = record.Join(south.state, west.state)
+	north.runTo(record.Clock{Now: minute(2)})
+	north.state = record.Join(north.state, east.state)
+	west.do(31, record.Op{Kind: record.Incr, Delta: 1})
+	if before, after := north.state.Version(), record.Join(north.state, west.state).Version(); after <= before {
+		t.Errorf("the version went from %s to %s", before, after)
+	}
+}

@@ -146,13 +146,14 @@ func (v *view) liftAbove(next *base, held pins) (lift int64) {
 func (s *Sibling) isPlain() bool { return s.life == nil || s.life.step == 0 && !s.life.isMarked() }
 
 // hasPlainVersion reports whether only losers have a place that a plain version would leave out.
-// One whose floor carries increments to the winner is no mere loser: it may share the winner's life, and end it.
+// One whose floor carries increments to the winner is no mere loser, since an end can take those away. It counts even
+// if it has no deadline, because it may replace a cell that another island's deadline has ended.
 func (v *view) hasPlainVersion() bool {
 	if v.cells == nil {
 		return v.winner.isPlain()
 	}
 	top := v.top()
-	needsPlace := func(c cell) bool { return !c.isPlain() && (!c.beaten || c.floorFor(0) > top.stamp) }
+	needsPlace := func(c cell) bool { return !c.beaten && !c.isPlain() || c.beaten && c.floorFor(0) > top.stamp }
 	return v.winner.base.compare(&top) >= 0 && !slices.ContainsFunc(v.cells, needsPlace)
 }
 

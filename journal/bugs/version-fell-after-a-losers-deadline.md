@@ -21,3 +21,9 @@ Seed 447989028 lowered a version again, in one of about 90,000 histories. The lo
 Now any loser whose floor is above the top base counts, with or without a deadline. Whatever replaces it keeps that floor or ranks higher, so the rule rests on nothing that can go. Only a forked counter with such increments gets another version, and a higher one.
 
 **Test.** `TestACountersVersionRisesPastALoserThatAnotherCellHasEnded`.
+
+## A third shape (open)
+
+Seed 933872779 of the pinned test fails with or without that fix, in one of about 60,000 histories. A loser's pin gives the winner a deadline, and the winner's mark is again the only sign (`TestOpenAVersionFallsAfterTheEndThatAPinGaveAWriteInDoubt`).
+
+I let a loser count if its pin was above the top base. That failed three times in 4,000 histories, since a write can drop a pin without having seen the winner. Counting only a pin that covers the winner would need the node of the winner's `SET`, which an increment replaces. So the base must keep that node, or an end must sort below the next increment.

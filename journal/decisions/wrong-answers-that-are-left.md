@@ -1,6 +1,6 @@
 # The wrong answers that are left
 
-Eight are still listed. This says what stands in the way of each, and which may belong under "What no store can know". A second reader has yet to check those. Each has a test that is expected to fail, but for the conversion, whose test counts its differences.
+Nine are still listed. This says what stands in the way of each, and which may belong under "What no store can know". A second reader has yet to check those. Each has a test that is expected to fail, but for the conversion, whose test counts its differences.
 
 ## A million IDs in one split
 
@@ -66,6 +66,10 @@ A note of each clock's error, which any host applied before a write, would mend 
 The product gives [the deadline that the heal gives](../bugs/what-a-million-histories-found.md#the-last-three), and that the last write asked for. The oracle gives none, because it takes a cell of a life that is over for a rival. The product knows from a saved head that the life is over.
 
 I think that this breaks neither the brief nor the guarantees: the answer is that of a state with more of the saved writes. To agree with the oracle the product would have to forget that fact. I left both as they are.
+
+## A version that falls after a pin
+
+It is no pair; see [what failed](../bugs/version-fell-after-a-losers-deadline.md#a-third-shape-open).
 
 ## The conversion
 

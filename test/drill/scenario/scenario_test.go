@@ -89,6 +89,7 @@ func TestMistakesGiveTheirLine(t *testing.T) {
 		{"seed:", "sead:", 2, `unknown field "sead"`},
 		{"seed: 7", "name: twice", 2, "given twice"},
 		{"120s", "120", 3, "with its unit"},
+		{"seed: 7", "longest_trip: 900ms", 2, "800ms"},
 		{"nodes: 11", "nodes: 0", 6, "from 1 to"},
 		{"    nodes: 11\n", "", 5, "needs nodes"},
 		{"[64, 32, 64]", "64", 7, "must be a list"},
@@ -144,6 +145,7 @@ func TestBuiltinsAndRandomScenariosSurviveBeingWritten(t *testing.T) {
 	for seed := range uint64(200) {
 		all = append(all, Random(seed))
 	}
+	all[len(all)-1].LongestTrip = 200 * time.Millisecond
 	for _, s := range all {
 		if back, err := Parse(s.YAML()); err != nil || !reflect.DeepEqual(back, s) {
 			t.Fatalf("%v: read back differently:\n%s", err, s.YAML())

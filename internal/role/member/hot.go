@@ -57,7 +57,8 @@ func (n *Node) hot(now time.Duration) bool {
 // aheadFor outlasts the time by which two keepers' adverts of one merge may differ.
 const aheadFor = 500 * time.Millisecond
 
-// stepSpare lets a spare's apps use the hot keeper once that has ended a merge, since the spare joins its parcel much later.
+// stepSpare lets a spare's apps use the hot keeper once that has ended a merge, since under load the spare joins its parcel much later.
+// Without load it soon has its own, and a split would part it from what that keeper had shown.
 // They stay there through a further merge: the spare's copy lacks what they have been shown.
 func (n *Node) stepSpare(now time.Duration) {
 	h := &n.siteKeeper
@@ -65,7 +66,7 @@ func (n *Node) stepSpare(now time.Duration) {
 		h.through = ""
 		return
 	}
-	if keeper := n.hotKeeper(); h.through == "" && h.ahead && now-h.aheadAt >= aheadFor && !n.hot(now) {
+	if keeper := n.hotKeeper(); h.through == "" && h.ahead && now-h.aheadAt >= aheadFor && n.feed.Busy() && !n.hot(now) {
 		h.through = keeper.ID
 	}
 	if h.through == "" {

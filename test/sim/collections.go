@@ -293,6 +293,9 @@ func membersIn(s *store.Store, key string) *collection.Found {
 }
 
 func withScores(t record.Type, found *collection.Found) *collection.Found {
+	for i := 0; i < len(found.Members) && t == record.TypeList; i++ {
+		found.Members[i].Name = strconv.Itoa(i) // its place depends on the host
+	}
 	for i := 0; i < len(found.Members) && t == record.TypeSortedSet; i++ {
 		found.Members[i].Value = record.AppendScore(nil, found.Members[i].Score)
 	}

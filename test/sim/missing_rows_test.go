@@ -127,6 +127,15 @@ var sampleSets = []sampleSet{
 		XREVRANGE K + -, XPENDING K g, XINFO GROUPS K, XREAD STREAMS K +, XREADGROUP GROUP g ann STREAMS K 0`},
 }
 
+// queueSamples are played apart from those.
+var queueSamples = []sampleSet{
+	{"ZADD K 2 a 1 gone 3 b", "ZREM K gone; ZADD K 4 far; ZADD K 5 further", "ZADD K 9 near", `BZPOPMIN K 0, BZPOPMAX D K 0, BZMPOP 0 1 K MIN COUNT 2`},
+	{"RPUSH K gone a b", "LPOP K; RPUSH K far; RPUSH K further", "RPUSH K near",
+		`LPUSH K x, RPUSH K x, LPUSHX K x, RPUSHX K x, LINSERT K AFTER far x, LSET K 2 x, LREM K 0 far, LTRIM K 1 2, LPOP K, RPOP K 2, LMPOP 2 D K LEFT,
+		LMOVE K D LEFT RIGHT, RPOPLPUSH K K, BLPOP K 0, BRPOP D K 0, BLMPOP 0 1 K RIGHT COUNT 2, BLMOVE K K LEFT RIGHT 0, BRPOPLPUSH K D 0,
+		LLEN K, LRANGE K 0 -1, LINDEX K 2, LPOS K far`},
+}
+
 // unsampled are the commands that cannot be in a transaction, are for stocks, or only stand for one that is sampled.
 const unsampled = `atoll.restore atoll.dismiss atoll.restoreif atoll.restoreloser atoll.replace atoll.fill atoll.replaceuntil atoll.filluntil atoll.addconflict
 	atoll.membersat atoll.outcome atoll.once atoll.stock atoll.take atoll.put atoll.fillstock atoll.shares atoll.reclaim evalsha eval_ro evalsha_ro`
@@ -182,7 +191,7 @@ func (s *samples) effect(b bench, i int, o order.Outcome) (text string) {
 
 func TestEveryCommandOfAHostHasASample(t *testing.T) {
 	sampled := strings.Fields(unsampled)
-	for _, sample := range newSamples("", sampleSets).all {
+	for _, sample := range newSamples("", slices.Concat(sampleSets, queueSamples)).all {
 		sampled = append(sampled, strings.ToLower(strings.Fields(sample.commands)[0]))
 	}
 	for _, name := range server.HostCommands() {
@@ -227,12 +236,18 @@ func (b bench) sameInAMerge(node string, sets []sampleSet) (refused []string) {
 }
 
 func TestEveryCommandOnASmallCollectionRunsInAMergeAsAfterIt(t *testing.T) {
+	runInAMerge(t, sampleSets)
+}
+
+func TestEveryCommandOnASmallQueueRunsInAMergeAsAfterIt(t *testing.T) { runInAMerge(t, queueSamples) }
+
+func runInAMerge(t *testing.T, sets []sampleSet) {
 	t.Parallel()
 	for _, node := range []string{"a-2", "b-1"} {
 		t.Run(node, func(t *testing.T) {
 			onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
 				b.Run(5 * time.Second)
-				for _, command := range b.sameInAMerge(node, sampleSets) {
+				for _, command := range b.sameInAMerge(node, sets) {
 					if !slices.Contains(readsOfTwoKeys, command) {
 						b.t.Errorf("%s was refused", command)
 					}
@@ -273,6 +288,20 @@ func TestWritesToNamedMembersOfALargeCollectionGoOnInAMerge(t *testing.T) {
 		b.awaitMerge()
 		for _, command := range others {
 			b.runs("b-1", command)
+		}
+	})
+}
+
+func TestPushesToALargeListGoOnInAMergeAndKeepTheirOrder(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.inMidMerge(func() { b.runs("b-1", "RPUSH jobs"+strings.Repeat(" "+strings.Repeat("x", 4000), 40)) })
+		for _, push := range []string{"RPUSH jobs last", "LPUSH jobs first"} {
+			b.runs("b-1", push)
+		}
+		b.awaitMerge()
+		if got := b.contents(b.Machine("a-1"), "jobs"); !strings.HasPrefix(got, "0=first 1=x") || !strings.HasSuffix(got, "x 41=last") {
+			b.t.Errorf("the list is %.20s…%s", got, got[max(len(got)-20, 0):])
 		}
 	})
 }

@@ -115,6 +115,14 @@ func (s *samples) compare(b bench, got []order.Outcome, twins *samples, want []o
 var readsOfTwoKeys = []string{"MGET K D", "LCS K D", "SUNION K D", "SDIFF K D"}
 
 func TestASiteThatLosesAThinLinkRunsEveryCommandOnItsOwnCollections(t *testing.T) {
+	runAfterAThinLink(t, sampleSets)
+}
+
+func TestASiteThatLosesAThinLinkRunsEveryCommandOnItsOwnQueues(t *testing.T) {
+	runAfterAThinLink(t, queueSamples)
+}
+
+func runAfterAThinLink(t *testing.T, sets []sampleSet) {
 	t.Parallel()
 	for _, c := range []struct {
 		node     string
@@ -122,7 +130,7 @@ func TestASiteThatLosesAThinLinkRunsEveryCommandOnItsOwnCollections(t *testing.T
 	}{{"b-0", false}, {"b-2", false}, {"b-1", true}, {"b-2", true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			onSeeds(t, thinSite, withFarCache(), func(b bench) {
-				cut, twins := newSamples("cut:", sampleSets), newSamples("end:", sampleSets)
+				cut, twins := newSamples("cut:", sets), newSamples("end:", sets)
 				b.Run(5 * time.Second)
 				cut.mustRun(b, "a-1", func(s sampleSet) string { return s.before })
 				b.Run(time.Second)

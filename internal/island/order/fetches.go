@@ -280,7 +280,7 @@ func (s *sequencer) fetchAhead(steps []step) {
 // likelyFetch is the size of the fetch that the first of some steps may wait for, or 0.
 func likelyFetch(steps []step, state record.State) int {
 	switch op, head := &steps[0].op, state.Head(); {
-	case op.Kind == record.Select, op.Kind == record.Remove, op.Kind == record.Declare:
+	case op.Kind == record.Select, op.Kind == record.Remove, op.Kind == record.Declare, op.Kind == record.Push:
 		return fullFetch
 	case op.Kind == record.Open && len(steps) > 1 && steps[1].op.Kind == record.Del, head.MayBeHollow() && mindsVacancy(op, &head):
 		return briefFetch

@@ -5,6 +5,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
+	"atoll/internal/storage/store"
 )
 
 // A list is read, and its items are removed, by queries. Only a new place needs more, since the host chooses it.
@@ -27,10 +28,12 @@ func (s *sequencer) push(st *step) record.Result {
 	}
 	list := new(collection.Index)
 	if o.head.Exists {
-		if s.wholeness(st.op.Key, &o.head) == merging { // only the length depends on that
-			s.preferWhole(st.op.Key, o.state)
-		}
 		list = s.draftOf(st.op.Key, &o.head).Index
+		// Only the length depends on the other rows. So a push waits for those of a small list, and goes on without those of a large one.
+		maybeSmall := list.Len()*(len(st.op.Key)+store.RowOverhead) <= store.SmallCollectionBytes
+		if maybeSmall && s.wholeness(st.op.Key, &o.head) == merging && s.fetch(st.op.Key, o.state, fullFetch).running() {
+			s.await(st.op.Key)
+		}
 	}
 	if s.stopped() || !s.payFor(0, workSteps, len(p.Items)) {
 		return result

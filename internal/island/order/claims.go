@@ -40,11 +40,11 @@ func (s *sequencer) claim(st *step) {
 }
 
 // mayBeUndone reports whether one of the session's writes in doubt, whose key its token has dropped, could undo a request.
-// A write is saved on two disks, so one node that is away has none to itself.
+// A write is saved on two disks, so one node that is away has none to itself, unless it is solo.
 func (s *sequencer) mayBeUndone(steps []step) bool {
 	turn := &s.turns.turn
 	floor := turn.Overwrites.Unnamed()
-	if floor == 0 || s.Roll.Missing() < 2 {
+	if floor == 0 || s.Roll.Missing() < 2 && !s.Roll.SoloMissing() {
 		return false
 	}
 	mayTurnUp := func(move session.KeyFloor) bool { return s.Roll.MayTurnUp(record.Writer(move.Key), floor) }

@@ -66,5 +66,13 @@ type meshWithoutASite struct{ splitMesh }
 
 func (meshWithoutASite) Missing() int { return 3 }
 
+type meshWithoutATruck struct{ splitMesh }
+
+func (meshWithoutATruck) Missing() int      { return 1 }
+func (meshWithoutATruck) SoloMissing() bool { return true }
+
+// MissesATruck has the host know that one node is away, which goes on alone.
+func (s Site) MissesATruck() { s.site.Roll = meshWithoutATruck{} }
+
 // MissesASite has the host know that enough nodes are away to save a write.
 func (s Site) MissesASite() { s.site.Roll = meshWithoutASite{} }

@@ -90,6 +90,11 @@ func doubtedBefore(first []record.Op, others int) session.Token {
 }
 
 func TestNoNumberOfLaterDoubtsLetsAWriteUndoItsSessionsNext(t *testing.T) {
+	t.Run("a site is away", func(t *testing.T) { playLaterDoubts(t, order.Site.MissesASite) })
+	t.Run("a solo node is away", func(t *testing.T) { playLaterDoubts(t, order.Site.MissesATruck) })
+}
+
+func playLaterDoubts(t *testing.T, misses func(order.Site)) {
 	for _, c := range []struct{ start, first, second, want string }{
 		{"", "SET k 100", "DEL k", "map[]"},
 		{"SET k 40 EX 600", "SET k 7 EX 500", "PERSIST k", "map[k:40]"},
@@ -101,7 +106,7 @@ func TestNoNumberOfLaterDoubtsLetsAWriteUndoItsSessionsNext(t *testing.T) {
 			p, first, second := newPairs(t, c.start), opsOf(t, c.first), opsOf(t, c.second)
 			second[0].Turn = timed(order.TurnOf(doubtedBefore(first, others), second), secondAt)
 			saver := order.NewSite(2, startAt, p.scripts, p.start)
-			saver.MissesASite()
+			misses(saver)
 			saved, mayBeRefused := saver.Run(secondAt, otherNode, second), others > 400 && second[0].Kind != record.Set
 			if got := factsOf(split(p, saver, first)); saved && got.String() != c.want || !saved && !mayBeRefused {
 				t.Errorf("%+v, with %d other doubts: got %v; it was saved: %v", c, others, got, saved)

@@ -23,10 +23,14 @@ type Roll interface {
 	// Absent counts the known nodes that have not said, since the record at dot
 	// was saved, that they follow this host and have nothing that it lacks.
 	Absent(dot frontier.Dot) int
+	// SoloAbsent reports whether one of those may go on alone.
+	SoloAbsent(dot frontier.Dot) bool
 	// Holds reports whether the host has all that the record at dot came with.
 	Holds(dot frontier.Dot) bool
 	// Missing counts the known nodes that are out of the island.
 	Missing() int
+	// SoloMissing reports whether one of those may go on alone.
+	SoloMissing() bool
 	// Early reports that the island's nodes have not had time to tell their doubts.
 	Early() bool
 	// HasMet reports whether the host knows of just the nodes that met stands for.
@@ -87,7 +91,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	s.results = append(s.results, record.Result{})
 	v := record.Unknown
 	if done := record.First(notes, record.Done); done == nil {
-		v = s.admit(g.op, notes)
+		v = s.admit(g.op, steps, notes)
 	} else if !s.hasWriteOf(done) {
 		v = record.Unknown
 	} else if !record.SameCommand(done.Command, g.op.Value) {
@@ -211,20 +215,24 @@ func (s *sequencer) learn(g record.Op) []record.Note {
 // doubtPut orders a doubt of an ID that is new here, if it adds to a stock and its session has sent it before. A merge
 // takes back any other second run, but both islands may have given out a put's units by then.
 func (s *sequencer) doubtPut(key []byte, steps []step) []record.Note {
-	if !s.turns.turn.AttemptedElsewhere(key) || !slices.ContainsFunc(steps, func(st step) bool { return st.op.Kind == record.Supply }) {
+	if !s.turns.turn.AttemptedElsewhere(key) || !hasPut(steps) {
 		return nil
 	}
 	return []record.Note{s.note(key, record.Note{Fact: record.Doubt, Time: s.stamp, Epoch: uint64(s.tag), Relayed: true})}
 }
 
+func hasPut(steps []step) bool {
+	return slices.ContainsFunc(steps, func(st step) bool { return st.op.Kind == record.Supply })
+}
+
 // admit judges an ID that has not run in this island.
-func (s *sequencer) admit(g record.Op, notes []record.Note) record.Verdict {
+func (s *sequencer) admit(g record.Op, steps []step, notes []record.Note) record.Verdict {
 	if fence := cmp.Or(record.First(notes, record.Closed), record.First(notes, record.Fenced)); fence != nil {
 		// A retry is inside its window, or else its ID counts as new.
 		return s.settleID(g.Key, notes, fence.Fact == record.Closed || s.stamp-fence.Time < record.Window.Milliseconds())
 	}
 	switch {
-	case slices.ContainsFunc(notes, s.inDoubt):
+	case slices.ContainsFunc(notes, s.inDoubt), hasPut(steps) && slices.ContainsFunc(notes, s.mayBeSolos):
 		s.Roll.Call()
 		return record.Unknown
 	case s.Roll.Early(), g.Delta > 0 && !s.Roll.HasMet(g.Met): // see inDoubt
@@ -249,6 +257,11 @@ func (s *sequencer) inDoubt(n record.Note) bool {
 	// But one absent node may be the standby of a later epoch, of which only its host would have a doubt.
 	absent, e := s.Roll.Absent(n.Dot), epoch.Tag(n.Epoch)
 	return absent > 1 || absent == 1 && (!ended || e != s.tag && s.Roll.ForgotAfter(e))
+}
+
+// mayBeSolos reports whether a solo node may have saved a put that n doubts. It runs no other node's attempts, but doubtPut is of its own apps'.
+func (s *sequencer) mayBeSolos(n record.Note) bool {
+	return n.Fact == record.Doubt && n.Relayed && s.Roll.SoloAbsent(n.Dot)
 }
 
 // ended counts this host's own epoch too: it knows all that it has ordered.

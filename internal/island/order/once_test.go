@@ -26,6 +26,8 @@ func (wholeMesh) Ended(epoch.Tag) bool                { return false }
 func (wholeMesh) ForgotAfter(epoch.Tag) bool          { return false }
 func (wholeMesh) Absent(frontier.Dot) int             { return 0 }
 func (wholeMesh) Missing() int                        { return 0 }
+func (wholeMesh) SoloAbsent(frontier.Dot) bool        { return false }
+func (wholeMesh) SoloMissing() bool                   { return false }
 func (wholeMesh) HasMet(uint64) bool                  { return true }
 func (wholeMesh) Early() bool                         { return false }
 func (wholeMesh) Doubts([]byte) []record.Note         { return nil }

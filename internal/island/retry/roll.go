@@ -39,6 +39,8 @@ type Node interface {
 	// Census lists the known nodes, and counts those of them that are out of view.
 	// unaccounted counts the other folders that may be running, or have left an island that is.
 	Census() (known []string, missing, unaccounted int)
+	// Solos lists the members that would go on alone, and reports whether a node that is out of view may.
+	Solos() (ids []string, missing bool)
 	// Fingerprint is equal on two nodes only if they know of the same nodes and folders.
 	Fingerprint() uint64
 	// Claimed lists the nodes that the host takes to lack some records, and Vouches
@@ -276,4 +278,14 @@ func (r *Roll) Absent(dot frontier.Dot) int {
 		}
 	}
 	return max(silent, missing) + unaccounted
+}
+
+func (r *Roll) SoloMissing() bool {
+	_, missing := r.node.Solos()
+	return missing
+}
+
+func (r *Roll) SoloAbsent(dot frontier.Dot) bool {
+	solos, missing := r.node.Solos()
+	return missing || slices.ContainsFunc(solos, func(id string) bool { return !r.cleared[id].Has(dot) })
 }

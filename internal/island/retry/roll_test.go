@@ -25,6 +25,7 @@ func (p *peer) Held() frontier.Frontier              { return p.held }
 func (p *peer) Position() frontier.Frontier          { return p.held.Union(p.tail) }
 func (p *peer) Heeds(records frontier.Frontier) bool { return p.held.Covers(records) }
 func (p *peer) Census() ([]string, int, int)         { return []string{"host", "other"}, 0, 0 }
+func (p *peer) Solos() ([]string, bool)              { return nil, false }
 func (p *peer) Claimed() []string                    { return nil }
 func (p *peer) Vouches([]string) bool                { return true }
 func (p *peer) Fingerprint() uint64                  { return p.directory }

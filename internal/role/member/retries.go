@@ -129,3 +129,12 @@ func (n present) Census() (known []string, missing, unaccounted int) {
 	known = n.mesh.Known()
 	return known, len(known) - len(n.view.Members), len(n.mesh.Unaccounted())
 }
+
+func (n present) Solos() (ids []string, missing bool) {
+	for _, m := range n.view.Core {
+		if m.Solo() {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids, n.view.SoloAbsent
+}

@@ -37,6 +37,7 @@ type fake struct {
 	tears           atomic.Uint64    // odd while the store has a gap
 	expecting       atomic.Bool
 	merging         atomic.Bool
+	turnedUp        atomic.Int64
 	seeking, unmet  atomic.Bool
 	tearsAt         atomic.Int64                // counts down the calls of Intact to the next gap
 	arrivals        atomic.Pointer[chan func()] // if not nil, for the test to let them go on
@@ -167,7 +168,7 @@ func (f *fake) Store() *store.Store {
 }
 
 func (f *fake) Status() status.Summary {
-	return status.Summary{Node: "n1", Site: "hq", Role: "keeper", Host: "n2", Standby: "n3", Epoch: "e1", Members: 3, Joined: true, Settled: true, Seeking: f.seeking.Load(), Unmet: f.unmet.Load(), Expecting: f.expecting.Load(), Merging: f.merging.Load()}
+	return status.Summary{Node: "n1", Site: "hq", Role: "keeper", Host: "n2", Standby: "n3", Epoch: "e1", Members: 3, Joined: true, Settled: true, Seeking: f.seeking.Load(), Unmet: f.unmet.Load(), Expecting: f.expecting.Load(), Merging: f.merging.Load(), TurnedUp: f.turnedUp.Load()}
 }
 
 func (f *fake) Write(r *order.Request) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -169,8 +170,8 @@ func (c *conn) token(args [][]byte) {
 	}
 	meshTime := c.server.backend.MeshTime(c.now)
 	taken = taken.Aged(meshTime).UsedAt(uint32(c.server.cfg.Node), process, meshTime)
-	if taken.IsLong() && c.server.isAllHere() {
-		taken = taken.Settled(meshTime - session.MaxLife.Milliseconds())
+	if taken.IsBurdened() {
+		taken = c.dropSettled(taken, meshTime)
 	}
 	taken = c.sealed(taken)
 	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
@@ -184,9 +185,13 @@ func (c *conn) token(args [][]byte) {
 	c.out.Bulk(token)
 }
 
-func (s *Server) isAllHere() bool {
-	mesh := s.backend.Status()
-	return mesh.Absent == 0 && !mesh.Merging
+// dropSettled takes out of a token the doubts of writes that can no longer turn up. They are all below its Floor, and so below any later doubt.
+func (c *conn) dropSettled(t session.Token, meshTime int64) session.Token {
+	settled := t.Settled(min(c.server.backend.Status().TurnedUp, meshTime-session.MaxLife.Milliseconds()))
+	if !slices.Equal(settled.Overwrites, t.Overwrites) {
+		c.see(c.server.backend.Seen()) // the session must not go on in an island that lacks them
+	}
+	return settled
 }
 
 // tokenIfLost sets a ceiling for the connection's next writes, and gives a token whose

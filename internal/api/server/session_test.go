@@ -261,22 +261,36 @@ func TestResetDropsACeilingAndATokenThatIsRefused(t *testing.T) {
 	}
 }
 
-func TestALongTokenGivesUpItsOldDoubtsOnceAllIsMerged(t *testing.T) {
+func TestATokenGivesUpTheDoubtsOfWritesThatHaveTurnedUp(t *testing.T) {
 	f := start(t, Config{})
 	f.lead.Store(1e9)
 	now := f.MeshTime(f.Now())
-	long := session.Token{ID: 1}.Attempted([]byte("recent"), now)
-	for i := range int64(500) {
-		long = long.Attempted(fmt.Append(nil, i), 1000+i)
-	}
-	for merging, want := range map[bool]int{true: 501, false: 2} {
-		f.merging.Store(merging)
-		c := f.dial()
-		c.send("ATOLL.SESSION " + string(long.Text(0)))
-		given, _, err := session.Parse([]byte(c.reply()))
+	for _, c := range []struct {
+		doubts, turnedUp int64
+		keeps            int
+		isRefused        bool
+	}{
+		{doubts: 500, keeps: 501},
+		{doubts: 500, turnedUp: 1399, keeps: 102},
+		{doubts: 500, turnedUp: now, keeps: 2},
+		{doubts: 1100, keeps: 589, isRefused: true},
+		{doubts: 1100, turnedUp: 1100, keeps: 589, isRefused: true},
+		{doubts: 1100, turnedUp: now, keeps: 2},
+	} {
+		long := session.Token{ID: 1}.Attempted([]byte("recent"), now)
+		for i := range c.doubts {
+			long = long.Attempted(fmt.Append(nil, i), 1000+i)
+		}
+		f.turnedUp.Store(c.turnedUp)
+		conn := f.dial()
+		conn.send("ATOLL.SESSION " + string(long.Text(0)))
+		given, _, err := session.Parse([]byte(conn.reply()))
 		kept := long.Join(given).Overwrites // as a Go client has it
-		if err != nil || len(kept) != want || kept.Of([]byte("recent")) != now || max(kept.Unnamed(), kept.Of([]byte("499"))) != 1499 {
-			t.Errorf("in a merge: %v; it keeps %d floors, and %d for the rest: %v", merging, len(kept), kept.Unnamed(), err)
+		if err != nil || len(kept) != c.keeps || kept.Of([]byte("recent")) != now || (kept.Unnamed() != 0) != c.isRefused {
+			t.Errorf("%+v: it keeps %d floors, and %d for the rest: %v", c, len(kept), kept.Unnamed(), err)
+		}
+		if gaveUp := len(kept) < len(long.Overwrites); gaveUp && !given.There.Covers(f.Seen()) {
+			t.Errorf("%+v: it covers only %v", c, given.There)
 		}
 	}
 }

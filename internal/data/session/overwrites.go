@@ -16,13 +16,18 @@ type Overwrites Floors
 // A Go client gets its token with each reply, so one with over fewOverwrites also gives up those that are settled.
 const fewOverwrites, maxOverwrites = 128, 1024
 
-// unnamedHash is that floor's name. Those below it are the seal's.
-const unnamedHash = otherSealHalf + 1
+// The hashes below these two are the seal's.
+const (
+	unnamedHash = otherSealHalf + 1 + iota
+	settledHash // no floor up to this one counts; see Token.Settled
+)
 
 // Unnamed is above the writes in doubt whose keys a token has dropped, or 0. To guess which keys those were
 // would let the session's writes beat other apps'. So a host refuses what they could undo, while they may turn up.
-func (o Overwrites) Unnamed() int64 {
-	if i, found := Floors(o).find(unnamedHash); found {
+func (o Overwrites) Unnamed() int64 { return o.under(unnamedHash) }
+
+func (o Overwrites) under(hash uint32) int64 {
+	if i, found := Floors(o).find(hash); found {
 		return o[i].Floor
 	}
 	return 0
@@ -50,35 +55,42 @@ func (o Overwrites) With(key []byte, floor int64) Overwrites {
 }
 
 func (t *Token) addOverwrites(more ...KeyFloor) {
-	all := Floors(t.Overwrites).with(more...)
-	if t.Overwrites = Overwrites(all); len(all) > maxOverwrites {
-		byFloor := slices.SortedFunc(slices.Values(all), func(a, b KeyFloor) int { return cmp.Compare(b.Floor, a.Floor) })
-		t.Overwrites = t.Overwrites.unnamedUpTo(byFloor[maxOverwrites/2].Floor)
-	} else if t.IsLong() { // another copy may have given some up
-		t.Overwrites = t.Overwrites.unnamedUpTo(t.Overwrites.Unnamed())
+	o := Overwrites(Floors(t.Overwrites).with(more...))
+	if settled := o.under(settledHash); settled != 0 { // another copy of the token may have brought them back
+		o = o.foldedInto(settledHash, settled)
 	}
+	if len(o) > maxOverwrites {
+		byFloor := slices.SortedFunc(slices.Values(o), func(a, b KeyFloor) int { return cmp.Compare(b.Floor, a.Floor) })
+		o = o.foldedInto(unnamedHash, byFloor[maxOverwrites/2].Floor)
+	} else if len(o) > fewOverwrites {
+		o = o.foldedInto(unnamedHash, o.Unnamed())
+	}
+	t.Overwrites = o
 }
 
-// unnamedUpTo leaves one floor in the place of all those up to a time.
-func (o Overwrites) unnamedUpTo(time int64) Overwrites {
+// foldedInto leaves one floor, under a hash, in the place of all those up to a time.
+func (o Overwrites) foldedInto(hash uint32, upTo int64) Overwrites {
 	var highest int64
 	for _, k := range o {
-		if k.Floor <= time && k.Key != unnamedHash {
+		if k.Floor <= upTo && k.Key != hash && k.Key != settledHash {
 			highest = max(highest, k.Floor)
 		}
 	}
 	if highest == 0 {
 		return o
 	}
-	return Overwrites(Floors(o).above(highest)).WithUnnamed(max(highest, o.Unnamed()))
+	marks := Floors{{hash, max(highest, o.under(hash))}, {settledHash, o.under(settledHash)}}
+	return Overwrites(Floors(o).above(highest).with(marks.above(0)...))
 }
 
-// IsLong reports whether Settled can make t shorter.
-func (t Token) IsLong() bool { return len(t.Overwrites) > fewOverwrites }
+// IsBurdened reports whether t is long, or can get its session refused. Settled may end that.
+func (t Token) IsBurdened() bool {
+	return len(t.Overwrites) > fewOverwrites || t.Overwrites.Unnamed() != 0
+}
 
-// Settled is t once the writes up to a time seem to have turned up, if they ever will. A host still checks that.
+// Settled is t without its doubts up to a time. Those writes must have turned up, if they ever will, and the token must cover them.
 func (t Token) Settled(upTo int64) Token {
-	t.Overwrites = t.Overwrites.unnamedUpTo(upTo)
+	t.Overwrites = t.Overwrites.foldedInto(settledHash, upTo)
 	return t
 }
 

@@ -10,6 +10,7 @@ type Summary struct {
 	// Detours counts each start and each end of serving through another in spite of a whole copy, so it is odd during one.
 	Detours       int
 	Unshared      uint64 // writes that it saved alone, and that no other node is known to have
+	TurnedUp      int64  // on the mesh clock: what the node has seen covers every write from before then, of any island
 	Ready, Joined bool
 	Settled       bool // no change of role or standby is due or under way
 	Blank         bool // it has an island, in which no node remembers a host

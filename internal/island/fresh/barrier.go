@@ -98,6 +98,11 @@ func (b *Barrier) Proved() bool { return b.proof.Serial > 0 }
 // HostHolds is what the followed epoch's host is known to have.
 func (b *Barrier) HostHolds() frontier.Frontier { return b.proof.Holds }
 
+// HostLacksNothing reports whether the host has lately proved that it has all that its island has.
+func (b *Barrier) HostLacksNothing(now time.Duration) bool {
+	return b.Proved() && b.proof.Sure && len(b.proof.Owed) == 0 && now-b.proof.AsOf < MaxAge
+}
+
 // Skipped is what that host began without, once Proved.
 func (b *Barrier) Skipped() frontier.Frontier { return b.proof.Skipped }
 

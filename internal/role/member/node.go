@@ -154,6 +154,7 @@ type Node struct {
 	lastAlone   time.Duration
 	inCompanyAt time.Duration // the last time that its view had another node
 	unshared    unshared
+	turnout     turnout
 	stoodDown   bool          // see standsDown
 	askedAt     time.Duration // by a peer, for its apps
 

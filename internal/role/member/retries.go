@@ -83,6 +83,7 @@ func (n *Node) reviewNotes(now time.Duration) {
 		n.roll.Take(meshTime, n.mesh.Known(), func(id string) bool { return n.view.Member(id) != nil }, n.hasMerged())
 		n.holdCounts(now, meshTime)
 	}
+	n.takeTurnout(now, meshTime)
 	store.ExpireNotes(now, meshTime)
 }
 

@@ -17,3 +17,12 @@
 A Go client is one session. If it has over 500 writes on their way when its node dies, and another node is away too, it can only `SET` until one is back. It could keep the dropped names itself, and hand each to its node ahead of that key's next write. That is not built.
 
 **Tests.** `TestNoNumberOfLaterDoubtsLetsAWriteUndoItsSessionsNext`, and the overfull client of `TestAPutInDoubtRunsInNoOtherIsland`.
+
+## What a second reading found
+
+- **The refusal never left the token.** A token of over 128 names was shortened to one floor once all nodes were there, and kept that floor for good. A host that restarts knows nothing of the absent nodes. So 65 uncertain `SET`s, once, could make a session fail in any later split with such a host. Now each node, caches too, notes when it last had all of each other node's writes. A token drops what is older, and keeps a mark so that a client's copy drops it too. The nodes need not all be there at once.
+- **An old doubt escaped the refusal.** The host asked whether a write from about the floor's time could turn up. A dropped write can be from a split long before that. It now asks about any earlier time.
+
+Still refused: a session that gathers 1,024 names while the same two nodes stay away, until they return or are forgotten. A bound in time would bring the wrong answer back.
+
+Tests: `TestATokenGivesUpTheDoubtsOfWritesThatHaveTurnedUp`, `TestDoubtsEndOnceEachAbsentNodeHasBeenBack` and `TestADroppedDoubtMayBeOlderThanItsFloor`.

@@ -31,6 +31,3 @@ func (m Moves) join(more ...KeyFloor) Moves {
 
 // AttemptedElsewhere reports whether the session has an attempt under an ID in doubt, perhaps at a node that it has left; see Token.Attempted.
 func (t Turn) AttemptedElsewhere(id []byte) bool { return len(t.Left) > 0 && t.Overwrites.Of(id) != 0 }
-
-// Full reports whether m may lack some.
-func (m Moves) Full() bool { return len(m) >= maxMoves }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"atoll/internal/data/record"
-	"atoll/internal/data/session"
 )
 
 // claim gives a write what keeps its session's write in doubt from undoing it; see record.Claim.
@@ -42,16 +41,16 @@ func (s *sequencer) claim(st *step) {
 // mayBeUndone reports whether one of the session's writes in doubt, whose key its token has dropped, could undo a request.
 // A write is saved on two disks, so one node that is away has none to itself, unless it is solo.
 func (s *sequencer) mayBeUndone(steps []step) bool {
-	turn := &s.turns.turn
-	floor := turn.Overwrites.Unnamed()
+	floor := s.turns.turn.Overwrites.Unnamed()
 	if floor == 0 || s.Roll.Missing() < 2 && !s.Roll.SoloMissing() {
 		return false
 	}
-	mayTurnUp := func(move session.KeyFloor) bool { return s.Roll.MayTurnUp(record.Writer(move.Key), floor) }
 	needsPin := func(st step) bool { // a new value outranks any write by its stamp
 		return st.op.Kind.ChangesValue() && st.op.Kind != record.Set && st.op.Kind != record.Fill && !st.op.Replaces()
 	}
-	return slices.ContainsFunc(steps, needsPin) && (slices.ContainsFunc(turn.Left, mayTurnUp) || turn.Left.Full() && mayTurnUp(session.KeyFloor{}))
+	// The writes may be from long before the floor, so it is no help that their node was here at that time.
+	const anyNode = 0
+	return slices.ContainsFunc(steps, needsPin) && s.Roll.MayTurnUp(anyNode, floor)
 }
 
 // doubt gives an op the floors above its session's write in doubt, and says whose write that may be.

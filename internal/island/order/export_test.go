@@ -71,6 +71,14 @@ type meshWithoutATruck struct{ splitMesh }
 func (meshWithoutATruck) Missing() int      { return 1 }
 func (meshWithoutATruck) SoloMissing() bool { return true }
 
+// meshWithAnOldSplit has had all its nodes but a site for long. So only an old write may turn up.
+type meshWithAnOldSplit struct{ meshWithoutASite }
+
+func (meshWithAnOldSplit) MayTurnUp(node record.Writer, _ int64) bool { return node == 0 }
+
+// MissesASiteSinceLong has the host know that no write from the time of a token's last doubts can turn up.
+func (s Site) MissesASiteSinceLong() { s.site.Roll = meshWithAnOldSplit{} }
+
 // MissesATruck has the host know that one node is away, which goes on alone.
 func (s Site) MissesATruck() { s.site.Roll = meshWithoutATruck{} }
 

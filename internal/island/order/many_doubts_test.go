@@ -114,3 +114,15 @@ func playLaterDoubts(t *testing.T, misses func(order.Site)) {
 		}
 	}
 }
+
+// The one floor that a token keeps says nothing of how old the writes below it are.
+func TestADroppedDoubtMayBeOlderThanItsFloor(t *testing.T) {
+	p, first, second := newPairs(t, ""), opsOf(t, "SET k 100"), opsOf(t, "DEL k")
+	second[0].Turn = timed(order.TurnOf(doubtedBefore(first, 3000), second), secondAt)
+	saver := order.NewSite(2, startAt, p.scripts, p.start)
+	saver.MissesASiteSinceLong()
+	saved := saver.Run(secondAt, otherNode, second)
+	if got := factsOf(split(p, saver, first)); saved && len(got) > 0 {
+		t.Errorf("the DEL was confirmed, and the merge gave %v", got)
+	}
+}

@@ -43,6 +43,8 @@ An entry describes the code as it was when written, with the paths of that time.
 - [The status adds a write's time up from its parts](decisions/where-a-writes-time-goes.md)
 - [A node, not the page, follows a merge](decisions/story-of-a-merge.md)
 - [A node runs only with a secret that Atoll has drawn](decisions/only-drawn-secrets.md)
+- [An island of one](decisions/an-island-of-one.md)
+- [Why a heal's writes wait](decisions/long-passes-and-links.md)
 
 ### Election and the write path
 
@@ -119,6 +121,10 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A second reading of the rows that were closed](decisions/second-reading-of-the-closed-rows.md)
 - [Small sites that come and go](decisions/small-sites.md)
 - [When a parcel is joined](decisions/when-a-parcel-is-joined.md)
+- [Freeing while nodes are away](decisions/freeing-while-nodes-are-away.md)
+- [Lists are rows named by their pushes](decisions/lists.md)
+- [A host archives idle losers](decisions/shedding-losers.md)
+- [The wrong answers that are left](decisions/wrong-answers-that-are-left.md)
 
 ### Sessions and retries
 
@@ -152,6 +158,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A backup is made and restored by a client](decisions/backups.md)
 - [A log's frames are written over filler](decisions/filler-ahead-of-a-log.md)
 - [What a rolled-back folder may vouch for](decisions/snapshots.md)
+- [Small collections are packed](decisions/packed-collections.md)
 
 ### Ports and clients
 
@@ -188,6 +195,12 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Cold passes: huge pages for a crowded cache, and what else is left](decisions/cold-passes.md)
 - [Huge pages only at the start](decisions/huge-pages-at-the-start.md)
 - [The last cuts in processor time, and where the peaks of memory come from](decisions/last-cuts.md)
+- [A split that apps hardly notice](decisions/a-split-that-apps-hardly-notice.md)
+- [A first read wishes for its proof](decisions/proofs-on-demand.md)
+- [The host's ceiling](decisions/the-hosts-ceiling.md)
+- [Trains, and spare keepers](decisions/trains.md)
+- [Where a cache's time goes, and why there is no thin leaf](decisions/where-a-cache-spends.md)
+- [Where the main job's time goes](decisions/where-the-time-goes.md)
 
 ### The test bench
 
@@ -218,19 +231,23 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A chore leaves a key's siblings as they are](decisions/chores-leave-siblings.md)
 - [A publisher asks the host who listens](decisions/published-messages.md)
 - [CI fails on a fixed bug](decisions/ci-fails-on-a-fixed-bug.md)
+- [A third audit](decisions/third-audit-of-the-round.md)
 
 ## Bugs
 
 By the name of the file.
 
+- [A capped stream grew past a full store's limit](bugs/a-capped-stream-passed-the-limit.md)
 - [A detour repeats and skips the entries of a reader that has crossed a split](bugs/a-detour-repeats-a-crossing-readers-entries.md)
 - [After a thin link fails, a gateway shows writes that its site gets up to 2 s later](bugs/a-gateway-shows-what-it-only-relayed.md)
+- [Each return of the host's site made one more origin](bugs/a-handover-lost-a-log.md)
 - [An epoch that opened long after a meeting passed for part of the split](bugs/a-late-epoch-passed-for-the-splits.md)
 - [A link took a full queue for part of its path, and then lost half its packets](bugs/a-link-hid-a-full-queue.md)
 - [A parting held a working link to another site shut](bugs/a-parting-held-a-working-link-shut.md)
 - [A saved write was discarded under the number of a dropped one](bugs/a-saved-write-was-discarded-under-a-dropped-number.md)
 - [A set's beaten add dropped out of the conflicts](bugs/a-sets-beaten-add-was-dropped.md)
 - [A shown member aged as if it had lost](bugs/a-shown-member-aged-as-a-loser.md)
+- [A slow drain was taken for an overload](bugs/a-slow-drain-was-taken-for-an-overload.md)
 - [A meeting over a thin link sent the same bytes by several links](bugs/a-thin-meeting-sent-everything-again.md)
 - [The verdict on a dead host waited for a slow node's stall](bugs/a-verdict-waited-for-a-stall.md)
 - [A visitor's disk kept its word that it had not met a site](bugs/a-visitors-lost-word.md)
@@ -356,6 +373,7 @@ By the name of the file.
 - [A first read that ran early did not catch up](bugs/early-read-skipped-catching-up.md)
 - [An edit of a fused hash outlasted its DEL, as half of a record](bugs/edit-of-a-fused-hash-left-half-a-record.md)
 - [An edited token stamped a key a year ahead](bugs/edited-token-stamped-a-key-years-ahead.md)
+- [A keeper that had just left the feed became the host](bugs/elected-behind-a-thin-link.md)
 - [An emptied collection existed until the heal](bugs/emptied-collection-existed-in-a-split.md)
 - [A hash that was emptied in a merge kept its deadline](bugs/emptied-hash-kept-its-deadline.md)
 - [A mesh of emptied nodes did not say why it refused reads](bugs/emptied-mesh-named-no-cause.md)
@@ -414,6 +432,7 @@ By the name of the file.
 - [A full radio was left for a far thinner backup](bugs/full-radio-left-for-thinner-backup.md)
 - [A full store refused a write of nothing](bugs/full-store-refused-a-write-of-nothing.md)
 - [A full store refused float increments](bugs/full-store-refused-float-increments.md)
+- [A full token forgot its doubts](bugs/full-token-forgot-its-doubts.md)
 - [The store stayed full for want of a checkpoint](bugs/full-until-a-checkpoint.md)
 - [A gap before a satellite stopped a site's writes for 9 s](bugs/gap-before-a-satellite.md)
 - [The checker took a keeper that refused one key for a holder of its write](bugs/gated-read-proved-nothing.md)
@@ -619,11 +638,13 @@ By the name of the file.
 - [A write that a proxy held replaced its app's next](bugs/proxy-held-write.md)
 - [Publishers stalled a node with many subscribers or patterns](bugs/publishers-stalled-their-subscribers-node.md)
 - [Pipelined transactions lost their messages, and the Go client's could hold none](bugs/publishing-transactions-lost-messages.md)
+- [A push gave too short a length in a merge](bugs/push-gave-a-short-length-in-a-merge.md)
 - [Messages that waited for a link crossed a split at its heal](bugs/queued-messages-crossed-a-split.md)
 - [A quiet keeper with many hashes froze every two minutes](bugs/quiet-keeper-froze-for-a-collection.md)
 - [A slow client of `ATOLL.WATCH` was sent old values (fixed in the node)](bugs/raw-watch-gave-old-values.md)
 - [A slow app's watched values grew old in its socket](bugs/raw-watch-piled-up-in-the-socket.md)
 - [In a merge, a read went back on what a script had shown](bugs/read-went-back-after-a-script-in-a-merge.md)
+- [A reader that crossed a split to an ended stream got entries again](bugs/reader-crossed-to-an-ended-stream.md)
 - [A reader got one writer's entries out of order](bugs/reader-got-one-writers-entries-swapped.md)
 - [A reader whose ID was past the end of its expired stream got nil for older entries](bugs/reader-past-an-ended-stream-got-nil.md)
 - [Consumers that read their own pending entries stopped all writes](bugs/reading-own-pending-stopped-all-writes.md)
@@ -639,6 +660,7 @@ By the name of the file.
 - [A recovered mesh took absent writes for lost ones](bugs/recovery-wrote-off-absent-writes.md)
 - [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
 - [A refused `WATCH` spoiled a pooled connection's next transaction](bugs/refused-watch-spoiled-a-pooled-connection.md)
+- [A collection that was made again often forgot its changes of deadline](bugs/remade-collection-forgot-its-deadlines.md)
 - [A remembered password beat the environment's](bugs/remembered-password-beat-the-environment.md)
 - [A removal took the deadline off a set that was made anew](bugs/removal-took-a-new-sets-deadline.md)
 - [A removed entry held up the runs that followed it](bugs/removed-entry-held-up-later-runs.md)
@@ -707,6 +729,7 @@ By the name of the file.
 - [A reworded refusal was no longer final](bugs/reworded-refusal-was-no-longer-final.md)
 - [Nodes too small for the store stopped new keys, or their own reads](bugs/room-small-nodes.md)
 - [A rough trim was refused for good](bugs/rough-trim-was-refused-for-good.md)
+- [A site that lost a thin link refused a collection that it had just read](bugs/row-log-began-too-late.md)
 - [A hidden row was never tidied](bugs/row-was-never-tidied.md)
 - [A rule with no effect got `OK`](bugs/rule-with-no-effect.md)
 - [A break that a satellite bridges between two small nodes gave a second host](bugs/satellite-bridge-gave-two-hosts.md)
@@ -744,8 +767,10 @@ By the name of the file.
 - [A silence ended though nobody had heard the silent nodes](bugs/silence-ended-with-no-word.md)
 - [One stalling gateway stopped every read for 2.5 s](bugs/silence-went-round.md)
 - [Silent keepers passed for merged](bugs/silent-keepers-passed-for-merged.md)
+- [The simulator judged a reading while the floor rose](bugs/simulator-judged-a-rising-floor.md)
 - [A write seemed to be saved without a sync: refuted](bugs/simulator-missed-a-synced-batch.md)
 - [A site that slept through a mesh's first change of users served `default`](bugs/site-slept-through-the-first-users.md)
+- [A site that had left the feed stayed off it for minutes](bugs/site-stayed-off-the-feed.md)
 - [Old keepers dropped their copies before larger new nodes had theirs](bugs/site-without-a-copy.md)
 - [One slow copy through a small gateway held up every other merge](bugs/slow-copy-blocked-a-gateway.md)
 - [A slow HTTP watcher got values that had long been replaced](bugs/slow-http-watch-got-old-values.md)
@@ -759,6 +784,7 @@ By the name of the file.
 - [A transaction within the stated limits was called too large](bugs/small-transaction-was-too-large.md)
 - [A backup on a restarted cache lacked the other side's writes](bugs/snapshot-before-a-merge.md)
 - [A node on a disk snapshot vouched for what its folder had since done](bugs/snapshot-vouched-for-lost-state.md)
+- [A put that a solo node had saved ran again in another island](bugs/solo-put-was-spent-twice.md)
 - [A closing client's `DEL` beat another island's adds, or was refused](bugs/spared-del-beat-unseen-adds.md)
 - [A plain split made writes wait over 5 s at 400 nodes](bugs/split-wait-outlasted-held-writes.md)
 - [A split just after a handover was waited out twice](bugs/split-waited-out-twice.md)
@@ -782,6 +808,7 @@ By the name of the file.
 - [A cache that was stopped refused as if it had crashed](bugs/stop-was-saved-as-a-crash.md)
 - [A store that outgrew memory crash-looped its keepers](bugs/store-outgrew-memory.md)
 - [A copy within the limits was refused if its target had the same members](bugs/store-over-old-members-was-refused.md)
+- [An entry behind a gap in the feed gave nil](bugs/stranded-entry-gave-nil.md)
 - [A member under an empty head left the conflicts until it was archived](bugs/stray-member-was-not-listed.md)
 - [In a merge, commands on a stream missed the app's own entries and group](bugs/stream-commands-missed-own-entries.md)
 - [Two tests of long input failed under the race detector](bugs/stream-tests-under-the-race-detector.md)

@@ -41,9 +41,29 @@ In two of those six runs, sites left the feed 4 s after the heal, before any imp
 
 **Not built: joining chunks as they come.** A join is under 1 s of work, so the overlap could save no more than that. But no read of several keys is served during a join, and tokens then name all of the parcel. That would last for the whole transfer, and after a cut for the whole split.
 
+## At once, while the copy keeps up
+
+Since [links allow for long passes](long-passes-and-links.md), the host, the standby and each site's hot keeper join at once. They fall back on the pace only while their copies trail the host by over 0.4 s. That lag shows a busy host or relay, which a keeper's own passes do not.
+Only a spare's chunks are spaced now. A spare's apps use the hot keeper meanwhile.
+
+These are 400 nodes on 32 cores, with `tidewater`'s load, a split of 32 s and its heal, in the order of the runs. "Before" is the same build without this, the links' and the window's changes. Both were traced, and one copy was read at the end, so `identical` was not tested.
+**Other tenants took much of the machine, and less from the later runs,** so only rows with a like figure compare.
+
+| Build | Processor seconds withheld | Longest wait at the heal, s | Uncertain at the heal | Readable after, s | From ordering to a keeper, 1 s in, ms |
+|---|---|---|---|---|---|
+| Before | 1,281 | 14.4 | 18,602 | 19.4 | 782 |
+| Now | 1,019 | 14.4 | 557 | 21.6 | 366 |
+| Before | 1,323 | 13.2 | 2,762 | 19.3 | 626 |
+| Now | 736 | 10.9 | 385 | 16.9 | 320 |
+| Before | 734 | 9.0 | 0 | 17.1 | 605 |
+| Now | 298 | 2.3 | 0 | 8.0 | 294 |
+
+The feed's lag is halved in every run. The one like pair shows no gain in the longest wait: there the new build's median was 2.0 s while the joins ran, 8 s in, against 0.7. So on a machine that is that short, 0.4 s of lag may be too late a sign.
+Only the last run kept the 5 s. Its parcels were built after 2.0 s, were whole after 5.0, and had been joined by the hot keepers after 7.3.
+
 ## Left
 
-- The goal of 7 s needs the host's margin first. With room it is near: on 68 nodes the first candidate's serving keepers had joined after 4 s.
-- A paced join keeps a copy from reads of several keys for over 10 s. Quick joins at staggered times would load the machine no more.
-- Why a link with room is found full (`link/capacity.go`: two readings of one burst were enough), and why the site does not come back.
-- A sorted set of a million members, rewritten on both sides, merged in 18.5 s with the first candidate, and in 34.7 s with the second on busier cores. A member's join takes 12 µs, against a key's 1.5: two fifths for the two trees of its index, a fifth for its head's verdict, and a sixth for its state.
+- **The goals of 0.8 s and 7 s are missed.** In the calmest run the island saved 12,000 writes in the heal's first second, while 4,500 asked for their keys. In the next the host's process took 0.83 of a core, with passes of 30 ms and 0.33 s in its inbox. It also builds its side's parcel and relays the other's.
+- A parcel takes over 1 s to build there, and nothing is sent until it is whole.
+- The pace and its deadlines remain, for spares and for a machine that is short.
+- In the run with 1,019 s withheld, keepers still left the feed ten times, and one path was called thin.

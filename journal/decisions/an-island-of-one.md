@@ -24,6 +24,7 @@ The host keeps its own baton, so five trips make one origin. It needs no new mer
 - A founder went solo 14 ms after its start, before its seeds could answer. It now waits from its start too.
 - `atoll_unshared_writes` counted records, and each batch has one more for its receipts. It now counts answers. A log keeps none, so after a power cut the last second is counted by changed keys and members.
 - On real processes, a truck that no app had used in company refused all writes: the app port took only a second member as word that it knew the mesh's users. The simulator has no app port.
+- A truck whose disk had lost its unshared writes went on counting them, since no meeting could cover records that it lacked. A second reading found that.
 - The checker's first rule let a meeting of 40 ms start the 2 s again, which no node can notice.
 
 ## Left

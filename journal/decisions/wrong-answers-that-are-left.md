@@ -1,6 +1,6 @@
 # The wrong answers that are left
 
-Nine are still listed. This says what stands in the way of each, and which may belong under "What no store can know". A second reader has yet to check those. Each has a test that is expected to fail, but for the conversion, whose test counts its differences.
+Nine are still listed. This says what stands in the way of each, and which may belong under "What no store can know". A [second reading](second-reading-of-the-speed-work.md#the-pairs) moved none there. Each has a test that is expected to fail, but for the conversion, whose test counts its differences.
 
 ## A million IDs in one split
 

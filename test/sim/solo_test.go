@@ -109,6 +109,39 @@ func TestATruckNeverServesFromALostDisk(t *testing.T) {
 	}
 }
 
+// losesTheLogOfATrip has the truck come back without a write that only it had.
+func (b bench) losesTheLogOfATrip() (truck *Machine) {
+	truck = b.Machine("truck-0")
+	b.driveOff()
+	b.set(truck.ID, "k", "lost")
+	b.Run(3 * time.Second)
+	b.Kill(truck, true)
+	logs := truck.files("log")
+	b.LoseFile(truck, logs[len(logs)-1])
+	b.Start(truck, scenario.DiskKept)
+	b.Do("{do: heal}")
+	b.Run(15 * time.Second)
+	return truck
+}
+
+func TestATruckCountsNoWritesThatItsDiskHasLost(t *testing.T) {
+	unjudged(t, yardAndTruck, idle(), func(b bench) { b.expectUnshared(b.losesTheLogOfATrip(), 0) })
+}
+
+// For all that it knows, the absent node has the lost write.
+func TestOpenATruckThatHasLostAWriteRefusesReadsWhileANodeIsAway(t *testing.T) {
+	unjudged(t, yardAndTruck, idle(), func(b bench) {
+		b.set("yard-0", "old", "v")
+		away := b.Machine("yard-2")
+		b.Kill(away, true)
+		b.Run(3 * time.Second)
+		truck := b.losesTheLogOfATrip()
+		b.expectFailure(len(b.values(truck, "old")) == 0, "it refuses a key that it has")
+		b.Start(away, scenario.DiskKept)
+		b.awaitValues("old", "v")
+	})
+}
+
 func TestATrucksTripsShareOneOrigin(t *testing.T) {
 	onSeeds(t, yardAndTruck, idle(), func(b bench) {
 		truck, origins := b.Machine("truck-0"), 0

@@ -68,7 +68,9 @@ func logged(b record.Batch) uint64 { return max(b.Range.Last-b.Range.First, 1) }
 // resumeUnshared counts the end of the log too, since the count is saved only once a second.
 func (n *Node) resumeUnshared(last []record.Batch) {
 	n.unshared = n.meta.unshared
-	n.unshared.records = n.unshared.records.Intersect(n.replica.Held())
+	if n.unshared.records = n.unshared.records.Intersect(n.replica.Held()); len(n.unshared.records) == 0 {
+		n.unshared = unshared{} // its disk has lost them, so no meeting would end the count
+	}
 	for _, b := range last {
 		n.unshared.count(b, logged)
 	}

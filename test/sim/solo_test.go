@@ -171,44 +171,77 @@ func TestSoloChaos(t *testing.T) {
 	sweep(t, max(1, *seedCount/2), strands, withSolos)
 }
 
+func (b bench) stockTheTruck() {
+	b.Run(5 * time.Second)
+	b.save("yard-0", record.SupplyOp(stockKey, record.Delivery{Site: "yard", Units: 1}, record.Delivery{Site: "truck", Units: 1}))
+	b.Run(time.Second)
+}
+
+func (a *app) verdictAt(node string, ops []record.Op) record.Verdict {
+	s := a.answerTo(a.write(node, ops...))
+	if a.Run(time.Second); s.Fate != order.Saved {
+		a.t.Fatalf("at %s it is %+v", node, s.Outcome)
+	}
+	return s.Results[0].Verdict()
+}
+
 // The truck saves a put, but its app hears only UNCERTAIN, and carries its token to the yard.
+func (b bench) putInDoubtOnTheTruck() (*app, []record.Op) {
+	a, put, truck := b.roamingApp(), record.Once(nil, []byte("id"), []record.Op{putOp(10)}), b.Machine("truck-0")
+	a.useToken(truck.ID)
+	if v := a.verdictAt(truck.ID, put); v != record.Ran {
+		b.t.Fatalf("the first attempt gets verdict %d", v)
+	}
+	a.token = a.token.Attempted(put[0].Key, truck.Node.MeshTime(truck.Clock()))
+	a.useToken("yard-1")
+	return a, put
+}
+
 func TestAPutInDoubtOnATruckRunsInNoOtherIsland(t *testing.T) {
 	for _, name := range []string{"keeper", "host"} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, soloMeshes[name], idle(), func(b bench) {
-				b.Run(5 * time.Second)
-				b.save("yard-0", record.SupplyOp(stockKey, record.Delivery{Site: "yard", Units: 1}, record.Delivery{Site: "truck", Units: 1}))
-				b.Run(time.Second)
+				b.stockTheTruck()
 				b.driveOff()
 				b.Run(5 * time.Second)
-				a, put := b.roamingApp(), record.Once(nil, []byte("id"), []record.Op{putOp(10)})
-				a.useToken("truck-0")
-				verdict := func(node string, ops []record.Op) record.Verdict {
-					s := a.answerTo(a.write(node, ops...))
-					if b.Run(time.Second); s.Fate != order.Saved {
-						b.t.Fatalf("at %s it is %+v", node, s.Outcome)
-					}
-					return s.Results[0].Verdict()
-				}
-				if v := verdict("truck-0", put); v != record.Ran {
-					b.t.Fatalf("the first attempt gets verdict %d", v)
-				}
-				a.token = a.token.Attempted(put[0].Key, b.Machine("truck-0").Node.MeshTime(b.Machine("truck-0").Clock()))
-				a.useToken("yard-1")
+				a, put := b.putInDoubtOnTheTruck()
 				for range 3 { // the first has the roll called
-					if v := verdict("yard-1", put); v != record.Unknown {
+					if v := a.verdictAt("yard-1", put); v != record.Unknown {
 						b.t.Fatalf("in the split the resend gets verdict %d", v)
 					}
 				}
-				if v := verdict("yard-1", record.Once(nil, []byte("next"), []record.Op{putOp(1)})); v != record.Ran {
+				if v := a.verdictAt("yard-1", record.Once(nil, []byte("next"), []record.Op{putOp(1)})); v != record.Ran {
 					b.t.Fatalf("the next put gets verdict %d", v)
 				}
 				b.doAndSettle("{do: heal}")
-				if v := verdict("yard-1", put); v != record.Repeated {
+				if v := a.verdictAt("yard-1", put); v != record.Repeated {
 					b.t.Fatalf("after the heal the resend gets verdict %d", v)
 				}
 				b.awaitValues(string(stockKey), "13")
 			})
 		})
 	}
+}
+
+// The yard last saw the truck without the flag. In the control it had that before it left.
+func TestOpenATruckThatIsMadeSoloWhileAwayHasItsPutRunTwice(t *testing.T) {
+	withControl(t, yardAndTruck, idle(), func(b bench, late bool) (bool, string) {
+		truck := b.Machine("truck-0")
+		restart := func(solo bool) {
+			b.Kill(truck, false)
+			truck.spec.Solo = solo
+			b.Start(truck, scenario.DiskKept)
+			b.Run(5 * time.Second)
+		}
+		b.stockTheTruck()
+		restart(!late)
+		b.driveOff()
+		b.Run(3 * time.Second)
+		restart(true)
+		a, put := b.putInDoubtOnTheTruck()
+		a.verdictAt("yard-1", put) // it has the roll called
+		v := a.verdictAt("yard-1", put)
+		b.doAndSettle("{do: heal}")
+		return v != record.Unknown, "the resend has run in the yard"
+	})
 }

@@ -216,7 +216,7 @@ func TestTooFewProcessorsLeaveEveryKeeperOnTheFeed(t *testing.T) {
 			b := bench{w, t}
 			for _, event := range []string{"{do: heal}", "{do: split, sides: [[hill, road], [yard, isle]]}", "{do: heal}", "{do: kill, node: hill-0}"} {
 				b.Do(event)
-				if b.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(b.machines, servesThroughAnother) }) {
+				if b.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(b.machines, leftTheFeed) }) {
 					t.Fatal("a keeper left the feed after", event)
 				}
 			}
@@ -224,3 +224,6 @@ func TestTooFewProcessorsLeaveEveryKeeperOnTheFeed(t *testing.T) {
 		})
 	}
 }
+
+// leftTheFeed is false of a spare that uses its hot keeper until its own merge ends, since that one still follows the feed.
+func leftTheFeed(m *Machine) bool { return servesThroughAnother(m) && !m.Node.UsesHotKeeper() }

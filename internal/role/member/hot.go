@@ -79,6 +79,9 @@ func (n *Node) stepSpare(now time.Duration) {
 	}
 }
 
+// UsesHotKeeper reports that this spare's apps are served through its site's hot keeper. Only the loop may call it.
+func (n *Node) UsesHotKeeper() bool { return n.siteKeeper.through != "" && n.upstream().Node == "" }
+
 // A keeper on a busy feed spaces its syncs by a share of a write's way, so a client that waits for each answer is never held up.
 const (
 	hotSyncGap, spareSyncGap = 6 * time.Millisecond, 25 * time.Millisecond

@@ -103,6 +103,9 @@ func (f *Feed) onNarrow(now time.Duration, peer string) {
 	}
 }
 
+// Rerouted drops that word. The feed now comes from a different site, and so over a different link.
+func (f *Feed) Rerouted() { f.reach.narrowUntil = 0 }
+
 func (f *Feed) narrowAbove(now time.Duration) bool {
 	return now < f.reach.narrowUntil
 }

@@ -23,7 +23,8 @@ const (
 type route struct {
 	usable    bool
 	parent    string // "" at the root, or with no live link to the next hop
-	crosses   bool   // the parent is of another site
+	site      string // the parent's
+	crosses   bool   // that is not this node's
 	thin      bool   // some link on the way is known to be too thin for the feed
 	forMost   bool   // it crosses, and most members are below this node
 	rootBoot  uint64
@@ -54,7 +55,8 @@ func (n *Node) findRoute() {
 			next.usable = true
 		} else if _, linked := n.links.Peer(next.path[0]); linked {
 			next.usable, next.parent, next.roundTrip = true, next.path[0], tree.RoundTrip(n.cfg.ID)
-			next.crosses = n.view.Member(next.parent).Site != n.cfg.Site
+			next.site = n.view.Member(next.parent).Site
+			next.crosses = next.site != n.cfg.Site
 			next.forMost = next.crosses && 2*tree.Below(n.cfg.ID) > len(n.view.Members)
 		}
 	}
@@ -63,7 +65,10 @@ func (n *Node) findRoute() {
 		n.elector.RouteMoved()
 	}
 	if next.parent != n.route.parent && n.route.crosses { // they go again by the new route, which may share a radio with this one
-		n.links.Discard(n.route.parent, link.Write, isRequests)
+		n.discardRequests(next.rootBoot == n.route.rootBoot)
+	}
+	if next.crosses && n.route.crosses && next.site != n.route.site {
+		n.feed.Rerouted()
 	}
 	if next.tree != n.route.tree {
 		n.scout.TreeChanged()
@@ -73,6 +78,25 @@ func (n *Node) findRoute() {
 	n.broker.Keep()
 	if next.parent != "" {
 		n.sendUnrouted(n.steppedAt)
+	}
+}
+
+// discardRequests drops those that wait for the link to the parent. A keeper below may have heard of the new route first, and
+// have sent again already. So if the host stays, its last bundle goes by the new route, and draws a receipt for any before it.
+func (n *Node) discardRequests(sameHost bool) {
+	var last [][]byte
+	n.links.Discard(n.route.parent, link.Write, func(msg []byte) bool {
+		if !isRequests(msg) {
+			return false
+		}
+		if relayed := msg[1]&^leftSite < maxHops-1; relayed && sameHost {
+			keeper := order.SendingOf(msg[3:]).Keeper
+			last = append(slices.DeleteFunc(last, func(m []byte) bool { return order.SendingOf(m[3:]).Keeper == keeper }), msg)
+		}
+		return true
+	})
+	for _, msg := range last {
+		n.unrouted.keep(n.steppedAt, msg)
 	}
 }
 

@@ -32,6 +32,7 @@ type lenders struct {
 	newsAt   time.Duration     // when that had last grown, or results were waiting
 
 	used     []string // since the last ForgetLenders
+	foreseen bool     // see Foresee
 	unsent   bool     // since then, it may have shown what no other site has
 	withheld []withheld
 	stopped  bool // the node's own apps get no more answers
@@ -83,6 +84,16 @@ func (w withheld) within(records frontier.Frontier) bool {
 	return !partial && p.lasting && records.Covers(p.seen)
 }
 
+// Foresee says whether the disk should name a source with a whole copy before any results have come from it.
+func (f *Front) Foresee(early bool) {
+	if f.foreseen = early && f.Remote() && f.source.Whole; f.foreseen {
+		f.use(f.source.Node)
+	}
+}
+
+// Foresees reports that it should.
+func (f *Front) Foresees() bool { return f.foreseen }
+
 // Lenders lists those that the disk must name, and gives a copy.
 func (f *Front) Lenders() []string { return slices.Clone(f.used) }
 
@@ -97,7 +108,7 @@ func (f *Front) ForgetLenders(now time.Duration) {
 	f.unsent = f.unsent && (!f.keeper.offsite || f.Withholds())
 	f.used = slices.DeleteFunc(f.used, func(lender string) bool {
 		inUse := f.Remote() && lender == f.keeper.lender && (lender == anyLender || now-f.newsAt < fresh.MaxAge)
-		return !inUse && !f.Withholds()
+		return !inUse && !f.Withholds() && !(f.foreseen && lender == f.source.Node)
 	})
 }
 

@@ -67,7 +67,7 @@ func (n *Node) savedLenders() *lenders {
 // hasNewLender reports whether meta must be saved at once.
 func (n *Node) hasNewLender() bool {
 	l := &n.lenders
-	return (n.front.Withholds() || l.unsaved) &&
+	return (n.front.Withholds() || n.front.Foresees() || l.unsaved) &&
 		!(l.savingLeads == n.front.FarLeads() && slices.Equal(n.front.Lenders(), l.saving.lenders) && slices.Equal(n.standIns(), l.saving.outposts))
 }
 

@@ -7,3 +7,5 @@
 **Fix.** It reads until the floor stays, for up to the 30 s that a merge may take, and waits a second between the later tries. Each earlier reading is still judged, without the versions of missing keys.
 
 The seed no longer fails on today's timing, so no test shows the fix.
+
+**Again, with a steady floor.** Freeing a marker changes its key's version too, and a reading could straddle that record. A change in any keeper's count of markers now asks for another reading as well.

@@ -82,14 +82,14 @@ func (w *World) Finish() (check.Result, error) {
 	if !converged {
 		w.failf("the nodes did not converge:%s", w.Describe())
 	}
-	// The dumps take time. A floor that rises meanwhile changes the versions of missing keys, on one node after another.
-	// Such a reading is judged without what the floor changes, and another is judged whole.
+	// The dumps take time. A floor that rises meanwhile, or a marker that is freed, changes the versions of missing keys on one node after another.
+	// Such a reading is judged without what freeing changes, and another is judged whole.
 	var straddling [][]check.Dump
 	for lastTry := w.now + mergeLimit; ; {
-		floors := w.floors()
+		before := w.freeing()
 		whole, floorless := w.dumps(since)
 		w.record.Dumps = whole
-		if slices.Equal(floors, w.floors()) || w.now >= lastTry {
+		if slices.Equal(before, w.freeing()) || w.now >= lastTry {
 			break
 		}
 		if straddling = append(straddling, floorless); len(straddling) > 1 { // freeing takes a dozen rounds
@@ -163,11 +163,16 @@ func (w *World) Inspect(m *Machine, keys ...[]byte) (answer cache.Answer) {
 	return answer
 }
 
-// floors are immutable, so they can be told apart by their addresses.
-func (w *World) floors() (all []*record.Floor) {
+// freeingStage is how far a keeper is with freeing deleted keys.
+type freeingStage struct {
+	floor   *record.Floor // immutable, so its address tells it apart
+	markers int
+}
+
+func (w *World) freeing() (all []freeingStage) {
 	for _, m := range w.machines {
 		if m.Running() && m.Node.Store() != nil {
-			all = append(all, m.Node.Store().Floor())
+			all = append(all, freeingStage{m.Node.Store().Floor(), m.Node.Store().Stats().Tombstones})
 		}
 	}
 	return all

@@ -59,6 +59,12 @@ func TestAnImportCopiesAValkey(t *testing.T) {
 	both.valkey.pipeline(sentences("LPOP ~q 3; HDEL ~h a; XDEL ~x 5-1", p)...)
 	compare("Wrote 1213 keys")
 
+	both.valkey.pipeline(words("LPUSH ~q new", p))
+	if out, err := run("redis://"+source, "--keep-existing"); err != nil || !strings.Contains(out, "left the list") {
+		t.Errorf("--keep-existing gave %v: %s", err, out)
+	}
+	expect(t, "the list that was kept", both.atoll.together(sentences("SET ~fence 2; LRANGE ~q 0 -1", p)...), "+OK\r\n*1\r\n$0\r\n\r\n")
+
 	for address, want := range map[string]string{"redis://mover:wrong@" + source: "WRONGPASS", "redis://" + source + "/7": "DB index", "redis://a:b c@[": "give the server as"} {
 		if out, err := run(address); err == nil || !strings.Contains(out, want) || strings.Contains(out, "wrong@") {
 			t.Errorf("%s gave %v: %s", address, err, out)

@@ -63,10 +63,14 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 			return total, err
 		}
 	}
+	var keptLists map[string]bool
 	if s.redis != nil && opts.Existing != Keep {
-		if err = s.clearCollections(ctx, c); err != nil {
-			return total, err
-		}
+		err = s.clearCollections(ctx, c)
+	} else if s.redis != nil {
+		keptLists, err = s.presentLists(ctx, c)
+	}
+	if total.Kept = int64(len(keptLists)); err != nil {
+		return total, err
 	}
 	shortened := new(shortening)
 	if s.timed && s.collected && opts.Existing == Archive {
@@ -118,7 +122,7 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 					}
 					return false
 				}
-				return kindOf(r) == kind && !groups.has(r) && !s.destroyed.has(r)
+				return kindOf(r) == kind && !groups.has(r) && !s.destroyed.has(r) && !keptLists[r.Key]
 			}
 			err = inOrder(ctx, loadsInFlight, s.batches(wanted, mostOf[kind], opts.PerSecond, window), write, count)
 		}

@@ -276,3 +276,26 @@ func (s *Spool) clearCollections(ctx context.Context, c *client.Client) error {
 	}
 	return flush()
 }
+
+// presentLists names the server's lists whose keys have a value here. Their items have only numbers, so filling gaps would blend two lists.
+func (s *Spool) presentLists(ctx context.Context, c *client.Client) (map[string]bool, error) {
+	var questions [][]any
+	err := s.read(func(r backup.Record) error {
+		if r.Member.Type == "list" && r.Member.Name == "0" {
+			questions = append(questions, []any{"EXISTS", r.Key})
+		}
+		return nil
+	})
+	present := map[string]bool{}
+	for some := range slices.Chunk(questions, batchRecords) {
+		for i, reply := range c.DoMany(ctx, some...) {
+			if key := some[i][1].(string); reply.Err != nil {
+				return nil, reply.Err
+			} else if reply.Value == int64(1) {
+				present[key] = true
+				s.redis.Note(fmt.Sprintf("left the list %.200q as it is here: if a run was cut short, delete it and import again", key))
+			}
+		}
+	}
+	return present, err
+}

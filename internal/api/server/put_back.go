@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -61,8 +62,15 @@ func (s *Server) putBack(t record.Type, key []byte, members []collection.Member)
 		ops = append(ops, onRow(fillOp([]byte(m.Name), bytes.Clone(m.RowValue(t))), t, key))
 	}
 	for some := range record.InRequests(ops) {
-		s.adopt(slices.Insert(some, 0, record.OpenOp(t, key, len(some))), s.cfg.Log.With("keys", []string{excerpt(key)}))
+		// Without an ID, a repeat would bring back an item that another client has popped since.
+		id := fmt.Appendf(nil, "put-back-%x", rand.Uint64())
+		s.adopt(record.Once(nil, id, slices.Insert(some, 0, record.OpenOp(t, key, len(some)))), s.cfg.Log.With("keys", []string{excerpt(key)}))
 	}
+}
+
+// awaitsID reports whether ops are under an ID that has yet to run.
+func awaitsID(ops []record.Op, results []record.Result) bool {
+	return ops[0].Kind == record.Guard && !slices.Contains([]record.Verdict{record.Ran, record.Repeated, record.Unanswered}, results[0].Verdict())
 }
 
 // undoPop is for a try in doubt. Later ones have another ID, so that the host keeps what that one was given.

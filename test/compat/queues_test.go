@@ -109,11 +109,12 @@ func TestCeleryAndRQRunEveryJobThroughASplitAndACrash(t *testing.T) {
 	runJobs("crashed", 6, 6)
 }
 
-// Each fault takes the answers of some pops that were saved.
-func TestBusyWorkersLoseNoJobAndGetNoErrorWhenAKeeperDiesOrALinkBreaks(t *testing.T) {
+// Each fault takes the answers of some pops that were saved. Only a worker that is cut off from its host is told so.
+func TestBusyWorkersLoseNoJobWhenAKeeperDiesOrALinkBreaks(t *testing.T) {
 	m := meshtest.Start(t)
 	var saved, popped sync.Map
 	var pops atomic.Int64
+	var hasSplit atomic.Bool
 	var producers, workers sync.WaitGroup
 	producing, stopProducers := context.WithCancel(t.Context())
 	working, stopWorkers := context.WithCancel(t.Context())
@@ -136,6 +137,8 @@ func TestBusyWorkersLoseNoJobAndGetNoErrorWhenAKeeperDiesOrALinkBreaks(t *testin
 				if pair, err := redis.Strings(worker.Do("BRPOP", "jobs", 0.5)); err == nil {
 					popped.Store(pair[1], true)
 					pops.Add(1)
+				} else if i%3 == 2 && hasSplit.Load() && strings.HasPrefix(err.Error(), "UNCERTAIN") {
+					continue
 				} else if err != redis.ErrNil && !strings.Contains(err.Error(), "alone") {
 					t.Errorf("worker %d: %v", i, err)
 					return
@@ -150,6 +153,7 @@ func TestBusyWorkersLoseNoJobAndGetNoErrorWhenAKeeperDiesOrALinkBreaks(t *testin
 	goOn()
 	m.Fault(t, "{do: kill, node: "+meshtest.Keeper+"}")
 	goOn()
+	hasSplit.Store(true)
 	m.Split(t)
 	m.Fault(t, "{do: heal}")
 	awaitIsland(t, m, farKeeper, 6)

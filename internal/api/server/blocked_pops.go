@@ -17,9 +17,10 @@ import (
 type blockedPop struct {
 	pop
 	popper
-	waiter collection.Waiter
-	until  time.Duration
-	host   string // at its last try, if there was one
+	waiter      collection.Waiter
+	until       time.Duration
+	host, epoch string // at its last try, if there was one
+	hasSeen     bool   // that try only looked, and there were members. One that takes must follow, even if its time is up
 	// filled has the keys that may have a member for it, by the notices and by its last try.
 	filled  map[string]bool
 	restsTo time.Duration // it makes no try of its own accord before this
@@ -30,6 +31,7 @@ type blockedPop struct {
 type pops struct {
 	blockedPop      *blockedPop // nil unless such a pop has started
 	popID, popCalls uint64
+	isIdle          bool // its last pop ran out of time
 	// The Go client waits in short turns, and keeps its place through them.
 	lastPlace  int64
 	timedOutAt time.Duration
@@ -44,10 +46,13 @@ func (c *conn) joinLine(k *call, ops []record.Op) {
 		k.inLine, c.blockedPop = true, c.newBlockedPop(k)
 	}
 	b := c.blockedPop
+	expects := len(b.filled) > 0 || b.called.Load() || b.hasSeen || !b.waiter.Again && !c.isIdle
+	b.waiter.Looks, b.hasSeen = !expects && b.form != movedItem && ops[0].Kind != record.Guard, false
 	if clear(b.filled); b.timeout != 0 {
 		b.waiter.For = max(b.until-c.now, time.Millisecond)
 	}
-	b.host = c.server.backend.Status().Host
+	mesh := c.server.backend.Status()
+	b.host, b.epoch = mesh.Host, mesh.Epoch
 	ops = ops[bit(ops[0].Kind == record.Guard):]
 	for i := range b.pop.keys {
 		ops[i].Value = b.waiter.Append(ops[i].Value)
@@ -84,7 +89,7 @@ func (c *conn) noteTry(p *pop, results []record.Result, served int) {
 	c.awaitMembers()
 	for i, key := range p.keys {
 		if results[i].Existed { // its members are kept for others, who may not come
-			b.filled[string(key)], b.restsTo = true, c.now+lagRetry
+			b.filled[string(key)], b.restsTo, b.hasSeen = true, c.now+lagRetry, b.waiter.Looks
 		}
 	}
 }
@@ -97,15 +102,18 @@ func (c *conn) awaitMembers() {
 	c.awaitChange(b.pop.keys, b.until, math.MaxInt64)
 }
 
-// waitOutRefusal takes back a TRYAGAIN, unless the node is alone, and an UNCERTAIN if the node will undo that pop.
+// waitOutRefusal takes back a TRYAGAIN, unless the node is alone, and an UNCERTAIN that can lose no item:
+// the try only looked, or the host that can say what it took is still in reach.
 // Most workers end at any error. The Go client can change nodes, so it gets a refusal that lasts until its time is up.
 func (c *conn) waitOutRefusal(k *call) {
 	b, reply := c.blockedPop, c.out.Buf[c.attempt.start:]
-	undoes := bytes.HasPrefix(reply, []byte("-UNCERTAIN")) && k.isInDoubt() && b.form != movedItem && c.ceiling == 0
-	if !undoes && !bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || c.begun != 0 || c.server.backend.Hopeless() || !c.holdsToken() {
+	backend := c.server.backend
+	inDoubt := bytes.HasPrefix(reply, []byte("-UNCERTAIN")) && k.isInDoubt() && b.form != movedItem && c.ceiling == 0
+	losesNothing := inDoubt && (b.waiter.Looks || backend.Serving(c.now) && backend.Status().Epoch == b.epoch)
+	if !losesNothing && !bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || c.begun != 0 || backend.Hopeless() || !c.holdsToken() {
 		return
 	}
-	if undoes {
+	if inDoubt && !b.waiter.Looks {
 		c.undoPop()
 	}
 	if c.awaitMembers(); c.ceiling != 0 {
@@ -129,7 +137,7 @@ func (c *conn) nextPopTry() time.Duration {
 	b := c.blockedPop
 	hasNews := len(b.filled) > 0 || c.blocking.changed
 	switch {
-	case b.called.Load():
+	case b.called.Load() || b.hasSeen:
 		return c.now
 	case hasNews && c.server.popLines.isFirst(&b.popper):
 		return b.restsTo
@@ -144,10 +152,11 @@ func (c *conn) nextPopTry() time.Duration {
 // leaveLine follows the reply, or the end of the connection.
 func (c *conn) leaveLine(k *call) {
 	b := c.blockedPop
+	c.isIdle = k.cmd == waitingCommand && c.now >= b.until
 	switch c.server.popLines.leave(&b.popper); {
-	case k.cmd == waitingCommand && c.now >= b.until:
+	case c.isIdle:
 		c.timedOutAt = c.now
-	case k.isInDoubt() && b.form != movedItem:
+	case k.isInDoubt() && b.form != movedItem && !b.waiter.Looks:
 		c.undoPop()
 	case !c.attempt.served && b.waiter.Again: // or the host would keep members for it
 		c.server.send(b.leaving(), func(order.Outcome) {})

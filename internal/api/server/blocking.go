@@ -189,7 +189,7 @@ func (c *conn) waitIsOver(k *call) bool {
 		b.refusal = refusal
 		return true
 	}
-	if c.now >= b.until || c.hungUp {
+	if owesTry := c.blockedPop != nil && c.blockedPop.hasSeen; !owesTry && (c.now >= b.until || c.hungUp) {
 		return true
 	}
 	if c.stopping.Load() {

@@ -86,12 +86,14 @@ type Waiter struct {
 	Again bool          // it has had to wait. So a key of another type counts as empty
 	// Leaves says that this is no try. Its answer has any members that the call was given, and their key in Next.
 	Leaves bool
+	// Looks says that this try takes nothing, so that no item is lost with its answer.
+	Looks bool
 }
 
 // Append appends the encoding of w.
 func (w Waiter) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendFixed(b, w.ID), w.Call), w.Since), w.For.Milliseconds())
-	return wire.AppendBool(wire.AppendBool(b, w.Again), w.Leaves)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, w.Again), w.Leaves), w.Looks)
 }
 
 // ReadWaiter gives nil at the end of r.
@@ -99,5 +101,5 @@ func ReadWaiter(r *wire.Reader) *Waiter {
 	if r.Len() == 0 {
 		return nil
 	}
-	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool()}
+	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool(), r.Bool()}
 }

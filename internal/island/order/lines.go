@@ -71,7 +71,9 @@ func (s *sequencer) takeTurn(q *collection.Query, w *collection.Waiter, found *c
 	if len(found.Members) > 0 {
 		left = int64(s.draftOf(q.Keys[0], new(s.Latest(q.Keys[0]).Head())).Len())
 	}
-	left = l.spare(s.now, key, own, left, w.Again)
+	if left = l.spare(s.now, key, own, left, w.Again); w.Looks {
+		left = 0
+	}
 	found.Count = min(int64(len(found.Members)), left)
 	if found.Members, l.unserved = found.Members[:found.Count], found.Count == 0; l.unserved {
 		return own.since

@@ -156,7 +156,7 @@ func (s *sequencer) runQuery(st *step) record.Result {
 		}
 		s.closeRows()
 		result.Status, s.unmet = record.Applied, st.op.Delta
-	case st.op.Kind == record.Select && len(found.Members) == 0:
+	case st.op.Kind == record.Select && len(found.Members) == 0, waiter != nil && waiter.Looks && found.Exists:
 		s.unmet = st.op.Delta
 	}
 	return result

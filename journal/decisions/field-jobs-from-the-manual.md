@@ -1,0 +1,43 @@
+# The field jobs, done from the manual
+
+Lists, moving in, the package, other origins, the dashboard and `--solo` were tried on real processes by a tester that wrote none of them. The machine was crowded, so the runs show no speeds.
+
+## Trying to lose a job
+
+Six runs of 25 to 55 s had 6 to 11 nodes on two sites, 60 ms apart. Each had eight queues, with 40 to 56 workers on hosts, keepers and caches: `BRPOP` on nodes that are killed and on those that are not, `BRPOP` with clients that half close, `BLMPOP`, `BZPOPMIN`, pops under an ID, `BLMOVE`, and moves in transactions and scripts. The faults were kills and pauses of hosts, standbys and other keepers, and splits of 1 and 5 s. Every command and reply was recorded, for about 21,000 pushes. Only the last run had the fixes below.
+
+Four jobs were lost, each as a worker's own node was killed and its connection with it. The manual says so. Jobs ran twice only across splits of 5 s. So random faults found nothing, and the first two faults here came from placing one at the right moment.
+
+| Fault | Outcome |
+|---|---|
+| [A blocked pop lost its job in silence](../bugs/blocked-pop-lost-a-job-in-silence.md) | The worker gets `UNCERTAIN` |
+| [A job that was put back ran twice in one island](../bugs/put-back-job-ran-twice.md) | Fixed |
+| [`--keep-existing` blended two lists](../bugs/import-blended-two-lists.md) | Fixed |
+
+| For the first | Verdict |
+|---|---|
+| Pass on every `UNCERTAIN` | Not built. Each split would end every idle Celery worker. |
+| Tell the worker once the host is known to have forgotten | Not built. A host that stays away looks like a split, so that can take for ever. |
+| An idle worker's tries take nothing, and the others are told | Chosen. |
+
+That job is still lost, as one is if a plain `LPOP` ends `UNCERTAIN`. Saving it needs the host's note of it on a second node. A window of a few seconds stays silent, if a second fault strikes while the job is going back. It was not repeated, and has no case.
+
+## The other jobs
+
+| Job | Result |
+|---|---|
+| Celery 5.6, RQ 2 and Debian's Sidekiq, with no supervisor | Each ran 20 jobs once, before and after a split, a heal and a host's crash. They were idle at each fault, and none ended. Node-RED was not tried. |
+| Import from Valkey 9.1 | Every type, binary and empty keys, deadlines, 30,000 items and a password with signs came over whole. Each key past a limit was named. Nine bad addresses gave an error. |
+| Backup, restore, export and expiry of a list | As the manual says |
+| The packages | Both build, with static binaries, the unit and the manual. The amd64 binary reads the packed settings. Neither was installed, and no container was built. |
+| A page from another origin, in Chromium | It reads and writes only with `--allow-origin`. Without that, its `POST` wrote nothing. |
+| The dashboard | It pages through 12,003 items, a sorted set by score and a hash, and shows a stock's shares. |
+| `--solo` | A truck popped, pushed and counted alone, kept that through a kill, and merged it. |
+
+## Small things that are left
+
+- `serve --show-settings` passes an `--allow-origin` that `serve` refuses.
+- `import --dry-run` does not check a stream's IDs, so it counted as good one that the import then skipped.
+- An import that skips keys exits with 0.
+- `valkey://` is taken for a file's name, and the error quotes it with its password.
+- A deadline over a century away is cut to that, with no note.

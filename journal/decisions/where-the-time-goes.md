@@ -81,3 +81,60 @@ No per-node times were taken here: a generator reaches only its own site in a sp
 - **Wrong guess: wake-ups cost more than work.** Three quarters of a keeper's time is computing, and a third of it applies the feed.
 - **The tail is one mistake, which outlives its cause.** A node that is short of processors takes its link for full, leaves the feed, and then needs a parcel every 5 s. More machines do not cure that.
 - **The mesh ends near 55,000 writes a second,** at the host's one loop: 27% orders, 20% applies, and 22% sends the feed to eleven sites.
+
+## After: one machine of 32 cores
+
+The same job at e68eb49c, with [links that allow for long passes](long-passes-and-links.md), [parcels joined at once](when-a-parcel-is-joined.md), [trains](trains.md), [a cheaper state](the-hosts-ceiling.md) and [the changes at a split](a-split-that-apps-hardly-notice.md). One run, on another borrowed machine, which lost about half as much to other tenants. So part of the gain is the machine's; `docs/figures.md` has runs in turn. It did not collapse, and 0.04% of writes were never saved. **It still broke the 5 s,** for 1,477 writes.
+
+| Phase | Limit | Half | 90% | Last | Idle; stolen cores | Why the last were last |
+|---|---|---|---|---|---|---|
+| Split in halves | 2.5 s | 0.4 | 3.2 | 3.5 | 8.6; 1.7 | The side with no host waits for a real split |
+| Heal: writes | 0.3 s | 0.8 | 1.1 | 1.4 | 5.5; 2.6 | The far side, whose writes ask for keys' states |
+| Heal: readable | 3.4 s | 7.2 | 7.7 | 8.5 | 4.9; 1.6 | `weir`, the most hops away |
+| The host's crash | 0.7 s | 0.8 | 1.1 | 1.3 | 7.7; 0.2 | `pier` and the sites behind it |
+| A link is swapped | 0.2 s | 0.2 | 0.7 | 0.8 | 9.1; 0.7 | The sites behind that link |
+| The host's site leaves | 2.5 s | 4.0 | 4.5 | **5.8** | 8.2; 1.8 | `camp`, whose backlog crosses a tunnel that was idle until then. That peaked at 35 of its 50 Mbit/s |
+| It returns: writes | 0.3 s | 1.3 | 1.8 | 2.2 | 4.1; 2.2 | Behind the other tunnel |
+| It returns: readable | 2 s | 4.4 | 7.4 | 8.0 | | The same sites |
+
+| Single requests | Limit | Typical | Slowest 1% |
+|---|---|---|---|
+| A calm write | 47; 77 ms | 100 ms | 474 ms |
+| A cache's read | 5; 12 ms | 16 ms | 241 ms |
+
+| % of a thread | Cores of all | Computing | Sending | Disk | Waking | **Waiting for a processor** |
+|---|---|---|---|---|---|---|
+| Calm: the host | 0.5 | 36 | 4 | 5 | 3 | **67** |
+| Calm: a keeper | 7.6 | 15 | 3 | 2 | 2 | **27** |
+| Calm: a cache | 9.5 | 1.6 | 0.6 | 0 | 0.4 | **11** |
+| Calm: the bench | 4.5 | 127 | 287 | 0 | 40 | **216** |
+| Merge, to the 90%: the host | 0.7 | 55 | 9 | 1 | 1 | **100** |
+| Merge: a keeper | 10.5 | 23 | 3 | 3 | 1 | **58** |
+| Merge: a cache | 10.4 | 1.9 | 0.5 | 0 | 0.4 | **32** |
+
+The whole run took 23.4 cores, against a limit of 12. Halfway, at 5fedef87, it took 24.3: the heals waited 2.1 and 2.3 s, the merges took 19 s, and the host's site leaving cost 8.5 s with 5.8 cores stolen.
+
+**A workload that nobody had seen** then ran on the same machine: `--random 301 --full`. Other tenants took 1,522 processor seconds, about 7 cores throughout. It lost nothing and answered nothing wrongly, but from the first heal on writes waited 13.5 to 14.4 s, and 11% were never saved. Reads held: 0.24% were refused.
+
+## After: twelve machines of 8 cores
+
+At 15a07cca, on other machines. `ford`'s lost 3 to 5 of its 8 cores throughout, and `camp`'s up to 3. Nothing was lost or wrong in 118 million operations. The four partitions took 0.2 s to apply, which the checker treats as turmoil.
+
+| Phase | Before | After | |
+|---|---|---|---|
+| The load starts | Over 5 s | Under 5 s | |
+| Split in halves | 3.9 s | 3.7 s | |
+| Heal | 12.8 s | 11.6 s | 72 uncertain answers, from 13,691. The host waited for a processor for 172% of a thread |
+| The host's crash | 13.4 s | 5.3 s | |
+| The host's site leaves | 11.0 s | **14.8 s** | The next host's machine had 2.2 cores stolen, and `ford`'s 5.4 |
+| It returns | 4.3 s | **11.6 s** | The backlog had not drained |
+| Saved, of 60,000 a second | 56,000 | 55,000 | `ford` saved almost nothing from here on |
+| Of 100,000 | 52,000 | 76,000 | |
+| Of 150,000 | 52,000 | 62,000 | |
+
+## What stands in the way
+
+- **The host's one loop.** It takes half a core at 30,000 writes a second, and ends near 76,000. After a split it must drain 2.5 s of writes with what is left. If its machine loses a quarter of its time, that takes over 10 s. [Its profile is flat](the-hosts-ceiling.md), so only splitting the store, the requester and the links over threads would move it.
+- **The 2.5 s of patience** make that backlog. [`--longest-trip`](a-split-that-apps-hardly-notice.md) removes most of it, but not by default.
+- **A site that has lost half its processors** still saves almost nothing, though a core is idle. Not traced.
+- **A cache's command takes 20 µs,** against 1.5 µs when it is warm; see [where a cache spends](where-a-cache-spends.md). With 364 processes on one machine, that is 10 cores.

@@ -98,7 +98,7 @@ func (c *conn) awaitMembers() {
 	b := c.blockedPop
 	c.server.popLines.join(&b.popper, cmp.Or(b.waiter.Since, math.MaxInt64))
 	b.called.Store(false)
-	b.waiter.Again, b.restsTo = true, 0
+	b.waiter.Again, b.hasSeen, b.restsTo, b.dueAt = true, false, 0, 0
 	c.awaitChange(b.pop.keys, b.until, math.MaxInt64)
 }
 

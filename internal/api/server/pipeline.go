@@ -87,6 +87,7 @@ func (k *call) is(kind kind) bool { return k.refusal == "" && k.cmd.kind == kind
 // A listing reads keys that it does not name, and what is read after a WATCH must be no older.
 func (k *call) fences() bool {
 	return k.is(barrier) || k.is(resume) && len(k.args) > 1 || k.is(read) && (k.cmd.query != nil || k.cmd.frames) || k.blocks() ||
+		k.inLine || // even if this try is refused, since the next must start from here
 		k.refusal == "" && k.cmd.holdsBack
 }
 

@@ -70,8 +70,8 @@ One site and its load on each, 24 ms and 2% loss between them, with no limit on 
 | The host's crash | 13.4 s | | `camp` still |
 | The host's site leaves | 11.0 s | 38; 9; 3; 31 | The epoch opened after 2.6 s. A backlog of 75,000 writes then drained slowly, at a host that had little to spare. Four sites never waited over 6.1 s in the whole run |
 | It returns | 4.3 s | 46; 8; 2; 56 | |
-| 60,000 writes a second | 12.6 s | 67; 13; 2; 61 | About 56,000 were saved |
-| 100,000; 150,000 | 14.5; 14.9 s | 56; 13; 2; 63 | About 52,000 were saved. Four sites got all of theirs, and the others 10 to 50% |
+| 60,000 writes a second | 12.6 s | 67; 13; 2; 61 | About 55,000 were saved |
+| 100,000; 150,000 | 14.5; 14.9 s | 56; 13; 2; 63 | About 43,000 and 50,000 were saved. Four sites got all of theirs, and the others 10 to 50% |
 
 No per-node times were taken here: a generator reaches only its own site in a split.
 
@@ -128,9 +128,9 @@ At 15a07cca, on other machines. `ford`'s lost 3 to 5 of its 8 cores throughout, 
 | The host's crash | 13.4 s | 5.3 s | |
 | The host's site leaves | 11.0 s | **14.8 s** | The next host's machine had 2.2 cores stolen, and `ford`'s 5.4 |
 | It returns | 4.3 s | **11.6 s** | The backlog had not drained |
-| Saved, of 60,000 a second | 56,000 | 55,000 | `ford` saved almost nothing from here on |
-| Of 100,000 | 52,000 | 76,000 | |
-| Of 150,000 | 52,000 | 62,000 | |
+| Saved, of 60,000 a second | 55,000 | 55,000 | `ford` saved almost nothing from here on |
+| Of 100,000 | 43,000 | 76,000 | |
+| Of 150,000 | 50,000 | 62,000 | |
 
 ## What stands in the way
 

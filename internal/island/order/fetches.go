@@ -23,6 +23,8 @@ const (
 	briefFetch, fullFetch = 4 << 10, 32 << 10
 	// The answers share links with live writes. So only fetchWindow bytes are on their way, and only for half of the time.
 	fetchWindow = 32 << 10
+	// feedPoll is how often a cooling looks at a feed that is backed up.
+	feedPoll = 10 * time.Millisecond
 	// fetchLife ends one that no request has wanted for so long.
 	fetchLife = 3 * stateWait
 )
@@ -62,10 +64,11 @@ type fetches struct {
 	sweepAt               time.Duration
 }
 
-// A cooling keeps its part of the window for as long again as its fetch took.
+// A cooling keeps its part of the window for as long again as its fetch took. The rows then go down
+// the feed, ahead of live writes' answers. So it also lasts while that is backed up, but not beyond latest.
 type cooling struct {
-	bytes int
-	until time.Duration
+	bytes         int
+	until, latest time.Duration
 }
 
 // These take nil for no fetch.
@@ -139,6 +142,11 @@ func (s *sequencer) stepFetches() {
 		})
 	}
 	room, cooled := fetchWindow, len(fs.cooling)
+	for i := range fs.cooling {
+		if c := &fs.cooling[i]; s.now >= c.until && s.FeedQueue != nil && s.FeedQueue() > fetchWindow/4 {
+			c.until = min(s.now+feedPoll, c.latest)
+		}
+	}
 	fs.cooling = slices.DeleteFunc(fs.cooling, func(c cooling) bool { return s.now >= c.until })
 	if !fs.woken && cooled == len(fs.cooling) {
 		return
@@ -160,7 +168,7 @@ func (s *sequencer) stepFetches() {
 		if room -= size; complete {
 			fs.usualBytes = (3*cmp.Or(fs.usualBytes, briefFetch) + size) / 4
 			f.pause(s.now)
-			fs.ready, fs.cooling = append(fs.ready, f), append(fs.cooling, cooling{size, s.now + min(f.took, stateWait)})
+			fs.ready, fs.cooling = append(fs.ready, f), append(fs.cooling, cooling{size, s.now + min(f.took, stateWait), s.now + stateWait})
 		}
 		return complete
 	})

@@ -73,6 +73,8 @@ type sequencer struct {
 	// Lacks gives those of some records that may have changed a key, and that the host is without: in the island, and out of it.
 	// It must be set if Scout is.
 	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
+	// FeedQueue, which may be nil, gives the most bytes of the feed that wait for one link.
+	FeedQueue func() int
 	// Held, which may be nil, gives the records that the store has.
 	Held func() frontier.Frontier
 	// Forgone, which may be nil, gives those that are out of the island or have been written off.

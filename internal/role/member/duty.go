@@ -53,7 +53,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 			OutOfIsland: func(f frontier.Frontier) frontier.Frontier { return n.barrier.OutOfIsland(f).Minus(n.replica.Held()) },
 			Foreign:     func(time.Duration) frontier.Frontier { return n.barrier.Exempt() }, SendDown: n.sendDown, Confirmed: n.prover(o)})
 		h.Stocks, h.Scripts, h.Lacks, h.Warn = stock.NewHost(stocking{n.Node, h}, o), n.env.Scripts, n.lacks, n.warnOfLongTurn
-		h.Gone = n.gone
+		h.Gone, h.FeedQueue = n.gone, n.feedQueue
 		h.Forgone, n.meeting = n.forgone, meeting{known: o.Inherited().Union(o.Own())}
 		h.Held, h.Served = n.replica.Held, &n.popped
 		h.Outlast(n.unsharedLastWrites(o))

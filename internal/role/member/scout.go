@@ -7,6 +7,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/island/merge"
 	"atoll/internal/island/order"
+	"atoll/internal/mesh/link"
 )
 
 const (
@@ -78,4 +79,12 @@ func (n *Node) towards(records frontier.Frontier) (legs []merge.Leg) {
 		}
 	}
 	return legs
+}
+
+// feedQueue is order.Host.FeedQueue.
+func (n *Node) feedQueue() (most int) {
+	for child := range n.feed.Fed {
+		most = max(most, n.links.Queued(child, link.Feed))
+	}
+	return most
 }

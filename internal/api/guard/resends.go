@@ -207,6 +207,7 @@ func (r *Resends) claim(by *Trail, now time.Duration, canWait, moreComing bool) 
 	r.mu.Lock()
 	defer r.unlock()
 	var owner *Trail
+	var goesOn bool // by has matched the owner without a pause, and may only be counting steadily
 	got := by.held
 	for _, t := range r.abandoned[got[0]] {
 		// A connection that has been counting beside one that is still open has only come back sooner.
@@ -214,17 +215,25 @@ func (r *Resends) claim(by *Trail, now time.Duration, canWait, moreComing bool) 
 			continue
 		}
 		ends, within := overlap(t.resend, got)
+		steady := by.claimedFrom == t.id && now-by.matchedAt < 2*longestHold && ends == len(got) && within > ends
+		if steady && now >= by.expectedUntil { // no pipeline takes so long
+			by.matchedAt = now
+			continue
+		}
 		if within > ends {
 			if longer = true; moreComing {
 				ends = within
 			}
 		}
 		if ends > len(resent) && ends >= t.leastResent() {
-			owner, resent = t, t.resend[len(t.resend)-ends:]
+			owner, resent, goesOn = t, t.resend[len(t.resend)-ends:], steady
 		}
 	}
 	if owner == nil || longer && canWait {
 		return nil, longer
+	}
+	if !goesOn {
+		by.claimedFrom, by.expectedUntil = owner.id, now+longestPipeline
 	}
 	if by.hastyBefore = owner.hastyBefore; owner.hasty {
 		by.hastyBefore++

@@ -112,3 +112,41 @@ func TestABusyConnectionKeepsAllOfAnUnfinishedPipeline(t *testing.T) {
 		}
 	}
 }
+
+// On a busy node a steady counter's next batch may be waiting at any judgement, as the rest of a resend would.
+func TestASteadyCounterIsDoubtedForOnePipelinesTime(t *testing.T) {
+	const gap = 50 * time.Millisecond
+	incr := [][]byte{[]byte("incr"), []byte("a")}
+	for _, busyFrom := range []time.Duration{0, 2 * time.Second} {
+		var pulse Pulse
+		r, began := NewResends(&pulse), time.Hour
+		pulse.Beat(began)
+		old := r.Follow(new(soundSocket), 1)
+		for range 10_000 {
+			old.Add(incr, began)
+		}
+		old.doubt(old.parsed, began)
+		old.End(began+time.Second, false)
+
+		counter, lastDoubt := r.Follow(new(soundSocket), 1), time.Duration(0)
+		for after := time.Duration(0); after < 10*time.Second; after += gap {
+			now := began + time.Second + after
+			pulse.Beat(now)
+			r.Tick(now)
+			number, doubted := counter.Add(incr, now)
+			if counter.Holds(number) {
+				doubted = counter.Judge(now, after >= busyFrom, false) > 0
+			}
+			if doubted {
+				lastDoubt = after
+			}
+			if !counter.Holds(number) {
+				counter.Start(number, now, nil)
+				counter.Answered(number)
+			}
+		}
+		if lastDoubt < longestPipeline || lastDoubt > longestPipeline+2*longestHold+gap {
+			t.Errorf("busy from %v, it was doubted for %v", busyFrom, lastDoubt)
+		}
+	}
+}

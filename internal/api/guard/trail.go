@@ -45,8 +45,10 @@ type Trail struct {
 	owingSince                time.Duration // when it first sent replies and owed more, or 0
 	patientAt                 time.Duration // a wait that found no resend is not repeated until then
 	expected                  []uint64      // the rest of a resend
-	expectedUntil             time.Duration
-	repeated                  *Trail // whose increments those are
+	expectedUntil             time.Duration // when that has had all its time
+	claimedFrom               uint32        // the ID of the trail whose increments it was last taken to resend
+	matchedAt                 time.Duration // when one last looked like those
+	repeated                  *Trail        // whose increments are expected
 	written                   <-chan struct{}
 
 	// These are under the lock of all.
@@ -150,7 +152,7 @@ func (t *Trail) Judge(now time.Duration, unparsed, must bool) (doubtedTo int64) 
 	}
 	n := min(len(resent), len(t.held))
 	doubtedTo = t.parsed - int64(len(t.held)-n)
-	t.held, t.expected, t.expectedUntil = nil, resent[n:], now+longestPipeline
+	t.held, t.expected = nil, resent[n:]
 	if n == 0 {
 		return 0
 	}
@@ -159,7 +161,10 @@ func (t *Trail) Judge(now time.Duration, unparsed, must bool) (doubtedTo int64) 
 }
 
 // doubt keeps increments in doubt until their refusals are acked, since this connection may break too.
-func (t *Trail) doubt(upTo int64, now time.Duration) { t.start(upTo, now, true, nil) }
+func (t *Trail) doubt(upTo int64, now time.Duration) {
+	t.matchedAt = now
+	t.start(upTo, now, true, nil)
+}
 
 // Start comes before the increments up to a number can take effect. They must then wait while AwaitsLog, and wake says when to ask again.
 func (t *Trail) Start(upTo int64, now time.Duration, wake func()) {

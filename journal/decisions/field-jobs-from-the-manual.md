@@ -4,14 +4,16 @@ Lists, moving in, the package, other origins, the dashboard and `--solo` were tr
 
 ## Trying to lose a job
 
-Six runs of 25 to 55 s had 6 to 11 nodes on two sites, 60 ms apart. Each had eight queues, with 40 to 56 workers on hosts, keepers and caches: `BRPOP` on nodes that are killed and on those that are not, `BRPOP` with clients that half close, `BLMPOP`, `BZPOPMIN`, pops under an ID, `BLMOVE`, and moves in transactions and scripts. The faults were kills and pauses of hosts, standbys and other keepers, and splits of 1 and 5 s. Every command and reply was recorded, for about 21,000 pushes. Only the last run had the fixes below.
+Seven runs of 25 to 60 s had 6 to 11 nodes on two sites, 60 ms apart, or 600 ms in the last. Each had eight queues, with 40 to 56 workers on hosts, keepers and caches: `BRPOP` on nodes that are killed and on those that are not, `BRPOP` with clients that half close, `BLMPOP`, `BZPOPMIN`, pops under an ID, `BLMOVE`, and moves in transactions and scripts. The faults were kills and pauses of hosts, standbys and other keepers, and splits of 1 and 5 s. Every command and reply was recorded, for about 23,000 pushes. The sixth run had the first two fixes below, and the last had all.
 
-Four jobs were lost, each as a worker's own node was killed and its connection with it. The manual says so. Jobs ran twice only across splits of 5 s. So random faults found nothing, and the first two faults here came from placing one at the right moment.
+Five jobs were lost, each as a worker's own node was killed and its connection with it. The manual says so. Jobs ran twice only across splits of 5 s. The runs on the short link found nothing. The first three faults here came from placing a fault at the right moment.
 
 | Fault | Outcome |
 |---|---|
 | [A blocked pop lost its job in silence](../bugs/blocked-pop-lost-a-job-in-silence.md) | The worker gets `UNCERTAIN` |
 | [A job that was put back ran twice in one island](../bugs/put-back-job-ran-twice.md) | Fixed |
+| [A blocked pop froze its node](../bugs/blocked-pop-froze-its-node.md) | Fixed |
+| Across 600 ms, a new blocked pop gets `TRYAGAIN` just after a doubt | Open: only later tries wait out a refusal by their own node |
 | [`--keep-existing` blended two lists](../bugs/import-blended-two-lists.md) | Fixed |
 
 | For the first | Verdict |
@@ -20,7 +22,7 @@ Four jobs were lost, each as a worker's own node was killed and its connection w
 | Tell the worker once the host is known to have forgotten | Not built. A host that stays away looks like a split, so that can take for ever. |
 | An idle worker's tries take nothing, and the others are told | Chosen. |
 
-That job is still lost, as one is if a plain `LPOP` ends `UNCERTAIN`. Saving it needs the host's note of it on a second node. A window of a few seconds stays silent, if a second fault strikes while the job is going back. It was not repeated, and has no case.
+That job is still lost, as one is if a plain `LPOP` ends `UNCERTAIN`. Saving it needs the host's note of it on a second node. By the code, a loss is still silent if a second fault strikes while the job is going back. Five tries with a keeper's death and then the host's did not repeat that, so it has no case.
 
 ## The other jobs
 

@@ -13,6 +13,9 @@ A model that wrote none of that code read each change to an existing test, judge
 | The guarantees assume no round trip over `--longest-trip` | A narrower text. The timers already rested on 800 ms, which the page did not say. |
 | Storms with a solo node lose no disk | Only `TestSoloChaos`, which is new. So no storm has both. |
 | `--small-sites` makes every fifth truck one solo node | A seed now gives another fleet, with fewer nodes. Its figures do not compare with older ones. `convoy` is the same. |
+| The test of busy workers lets the far ones get `UNCERTAIN` from the split on | It follows the fix of a silent loss, and every saved job must still be popped. |
+| `TestTooFewProcessorsLeaveEveryKeeperOnTheFeed` excuses a spare that uses its hot keeper | That detour is by design. A spare that left the feed during one would go unseen, but its hot keeper is still checked. |
+| CI runs the packages in virtual time at a lower priority | The same tests and limits, but those in real time get more of the processors. `TestAStreamIsSlowedAndNotRefused` still fails when starved, as it did before this work. |
 | The test of the resend guard skips pops that block, and the pairs no longer turn a list | New commands only. With `RPOPLPUSH k k` among the samples the pairs fail, as the known issues say. |
 
 ## As strict as before
@@ -20,7 +23,7 @@ A model that wrote none of that code read each change to an existing test, judge
 | Change | Why |
 |---|---|
 | The checker, the report and the simulator's invariants know solo nodes | Each new branch needs the node's solo flag. Such a node must serve alone, and still saves nothing for 2 s. |
-| The simulator reads again until the floor is steady | Each straddling reading is still judged without the floor, and the last whole. A later reading has a later time. |
+| The simulator reads again until the floor and the markers are steady | Each straddling reading is still judged without the floor, and the last whole. A later reading has a later time. |
 | The election's model forgets a declined opening's first dot | That epoch can save nothing. |
 | `Site.Run` takes a refusal for no save | The pairs stop at any write that is not saved, so this is stricter. |
 | A token's test allows a dropped name | It must then be under the one floor. |

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """MGET must never show half of an MSET while no merge runs, also in a split that began while its keeper had a gap.
 
-An app at hq runs MSET a 1 b 1 on a new pair, and 0.3 s later INCR b. So a pair is only ever (nil, nil), (1, 1) or (1, 2).
+An app at hq runs MSET a 1 b 1 on a new pair, and 0.1 s later INCR b. So a pair is only ever (nil, nil), (1, 1) or (1, 2).
 The camp's gateway is killed. Just as new writes reach the camp again, its link to hq breaks for good.
 Five seconds later an app at the camp reads all pairs, together and one by one. The camp cannot have the missing half, so it may
 refuse keys, but only where it shows a write to one and lacks an earlier write that may have been to another. Some pair must really be torn.
@@ -40,7 +40,7 @@ async def test(mesh, control):
             log.append(("mset", last))
             c.send(("MSET", f"a:{last}", 1, f"b:{last}", 1, "last", last))
             saved.append((time.monotonic(), last))
-            while saved and saved[0][0] < time.monotonic() - 0.3:
+            while saved and saved[0][0] < time.monotonic() - 0.1:
                 if await check("GET", f"b:{(pair := saved.pop(0)[1])}") == "1":
                     log.append(("incr", pair))
                     c.send(("INCR", f"b:{pair}"))
@@ -52,10 +52,11 @@ async def test(mesh, control):
             break
         await asyncio.sleep(3)
         c, first, began = await mesh.connect("camp2"), last, len(log)
+        gateway = await mesh.connect("camp1")  # It gets new writes first. A keeper behind it may get them only with the gap.
         await mesh.stop("camp0")
         await asyncio.sleep(0.2)
-        seen = (await c("ATOLL.PEEK", "last"))[1]
-        while (await c("ATOLL.PEEK", "last"))[1] == seen:
+        seen = (await gateway("ATOLL.PEEK", "last"))[1]
+        while (await gateway("ATOLL.PEEK", "last"))[1] == seen:
             await asyncio.sleep(0.002)
         await asyncio.sleep(2 if control else 0.02 * (attempt % 2))
         mesh.split(["hq0", "hq1", "hq2"])

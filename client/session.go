@@ -81,7 +81,7 @@ func (m *memory) join(token string, shown bool) error {
 		return fmt.Errorf("%w: %w", ErrRejected, err)
 	}
 	if !shown {
-		more = session.Token{ID: more.ID, Floor: more.Floor, Seal: more.Seal, Keys: more.Keys, Overwrites: more.Overwrites, Node: more.Node, Left: more.Left}
+		more = session.Token{ID: more.ID, Floor: more.Floor, Seal: more.Seal, Keys: more.Keys, Overwrites: more.Overwrites.Unsettled(), Node: more.Node, Left: more.Left}
 	}
 	m.seen, m.mesh = m.seen.Join(more), mesh
 	m.text = string(m.seen.Text(m.mesh))

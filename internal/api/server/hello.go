@@ -83,6 +83,7 @@ func (c *conn) reset([][]byte) {
 	c.name, c.out.RESP3, c.ceiling = "", false, 0
 	if !c.holdsToken() {
 		c.taken.There, c.taken.Elsewhere, c.brought = nil, nil, nil
+		c.taken.Overwrites = c.taken.Overwrites.Unsettled()
 	}
 	c.logOut()
 	c.stopListening()

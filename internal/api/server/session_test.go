@@ -261,6 +261,17 @@ func TestResetDropsACeilingAndATokenThatIsRefused(t *testing.T) {
 	}
 }
 
+func TestATokenThatResetDropsSettlesNoDoubtOfTheNextSession(t *testing.T) {
+	c, key := start(t, Config{}).dial(), []byte("k")
+	doubtful := session.Token{ID: 1}.Attempted(key, 1000)
+	unmet := doubtful.Settled(2000).Join(session.Token{There: frontier.Of(frontier.Range{Origin: 2, First: 1, Last: 1})})
+	c.script("ATOLL.SESSION "+string(unmet.Text(0)), "a1...", "RESET", "+RESET")
+	c.send("ATOLL.SESSION " + string(doubtful.Text(0)))
+	if given, _, err := session.Parse([]byte(c.reply())); err != nil || given.Overwrites.Of(key) == 0 {
+		t.Errorf("the next session has the doubts %v: %v", given.Overwrites, err)
+	}
+}
+
 func TestATokenGivesUpTheDoubtsOfWritesThatHaveTurnedUp(t *testing.T) {
 	f := start(t, Config{})
 	f.lead.Store(1e9)

@@ -94,6 +94,11 @@ func (t Token) Settled(upTo int64) Token {
 	return t
 }
 
+// Unsettled is for a token that gives up the records which Settled made it cover. It then takes no doubt out of another.
+func (o Overwrites) Unsettled() Overwrites {
+	return slices.DeleteFunc(slices.Clone(o), func(k KeyFloor) bool { return k.Key == settledHash })
+}
+
 // Attempted names an ID, by its key, whose attempt is in doubt and below a floor. Another island can then tell its resend from a first attempt.
 func (t Token) Attempted(id []byte, floor int64) Token {
 	t.addOverwrites(Overwrites(nil).With(id, floor)...)

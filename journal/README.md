@@ -232,6 +232,8 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A publisher asks the host who listens](decisions/published-messages.md)
 - [CI fails on a fixed bug](decisions/ci-fails-on-a-fixed-bug.md)
 - [A third audit](decisions/third-audit-of-the-round.md)
+- [The field jobs, done from the manual](decisions/field-jobs-from-the-manual.md)
+- [A second reading of the speed work](decisions/second-reading-of-the-speed-work.md)
 
 ## Bugs
 
@@ -280,6 +282,8 @@ By the name of the file.
 - [A restarted keeper waited for writes that were never saved](bugs/bequest-of-a-dropped-tail.md)
 - [A short break in a merge granted locks that the other side held](bugs/blip-in-a-merge-granted-locks.md)
 - [A log that nobody read took its node out of the mesh](bugs/blocked-log.md)
+- [A blocked pop froze its node](bugs/blocked-pop-froze-its-node.md)
+- [A blocked pop lost its job in silence](bugs/blocked-pop-lost-a-job-in-silence.md)
 - [A blocked `XREAD` ended if its key had another type for a moment](bugs/blocked-reader-ended-by-another-type.md)
 - [A blocked reader outlasted its user](bugs/blocked-reader-outlasted-its-user.md)
 - [A blocked reader with no keeper got no error, and skipped entries](bugs/blocked-reader-skipped-entries.md)
@@ -401,6 +405,7 @@ By the name of the file.
 - [Flapping on a long path stopped a side for over 5 s](bugs/far-flapping.md)
 - [A floor over a minute ahead was ignored, and a guessed clock made floors](bugs/far-floors.md)
 - [Two early records of a returning site paused another site's reads](bugs/fetched-records-paused-reads.md)
+- [Fetched rows filled the feed's way back](bugs/fetched-rows-filled-the-feed.md)
 - [Rows that a host fetched in a merge stopped other writes](bugs/fetches-filled-a-link-in-a-merge.md)
 - [A host gave way while it waited to ask for six records](bugs/few-due-records.md)
 - [A cache's retries waited behind a replay of almost nothing](bugs/few-held-writes.md)
@@ -482,6 +487,7 @@ By the name of the file.
 - [After a thin link failed, an ID ran twice on one connection](bugs/id-ran-twice-after-a-thin-link-failed.md)
 - [An ID with an expired run counted zero](bugs/id-with-an-expired-run-counted-zero.md)
 - [IDs alone made a store of one key full](bugs/ids-filled-the-store.md)
+- [An import blended two lists](bugs/import-blended-two-lists.md)
 - [An import saved wrong keys and values from ordinary files](bugs/import-misreads.md)
 - [An import saved a cut last cell, and plain text added to UTF-16](bugs/import-saved-a-cut-cell.md)
 - [Import saved a row of column tags as a key](bugs/import-saved-column-tags.md)
@@ -559,6 +565,7 @@ By the name of the file.
 - [A cache that changed sides served collections without its own side's writes](bugs/moved-cache-missed-members.md)
 - [A cache that changed sides served a value that it knew was old](bugs/moved-cache-served-what-it-knew-was-old.md)
 - [Folders that were stopped and moved locked a stock](bugs/moved-folders-locked-a-stock.md)
+- [A site left the feed for a link that it did not use](bugs/narrow-word-outlived-its-link.md)
 - [A break nearby, on a long path, excused a due write](bugs/near-break-on-a-long-path.md)
 - [A cut merge listed members that had never lost](bugs/needless-conflicts-after-a-cut.md)
 - [A gateway's new address warned of a dead path for good](bugs/new-address-warned-of-a-dead-path.md)
@@ -639,6 +646,7 @@ By the name of the file.
 - [Publishers stalled a node with many subscribers or patterns](bugs/publishers-stalled-their-subscribers-node.md)
 - [Pipelined transactions lost their messages, and the Go client's could hold none](bugs/publishing-transactions-lost-messages.md)
 - [A push gave too short a length in a merge](bugs/push-gave-a-short-length-in-a-merge.md)
+- [A job that was put back ran twice in one island](bugs/put-back-job-ran-twice.md)
 - [Messages that waited for a link crossed a split at its heal](bugs/queued-messages-crossed-a-split.md)
 - [A quiet keeper with many hashes froze every two minutes](bugs/quiet-keeper-froze-for-a-collection.md)
 - [A slow client of `ATOLL.WATCH` was sent old values (fixed in the node)](bugs/raw-watch-gave-old-values.md)
@@ -660,6 +668,7 @@ By the name of the file.
 - [A recovered mesh took absent writes for lost ones](bugs/recovery-wrote-off-absent-writes.md)
 - [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
 - [A refused `WATCH` spoiled a pooled connection's next transaction](bugs/refused-watch-spoiled-a-pooled-connection.md)
+- [A relay discarded writes that had already been sent again](bugs/relay-discarded-a-resend.md)
 - [A collection that was made again often forgot its changes of deadline](bugs/remade-collection-forgot-its-deadlines.md)
 - [A remembered password beat the environment's](bugs/remembered-password-beat-the-environment.md)
 - [A removal took the deadline off a set that was made anew](bugs/removal-took-a-new-sets-deadline.md)
@@ -753,6 +762,7 @@ By the name of the file.
 - [A `SET` in a merge dropped the tie of an `MSET` that had lost its key](bugs/set-of-a-conflict-dropped-the-losers-tie.md)
 - [A SET of an expired key erased a collection that the other side had renewed](bugs/set-on-an-expired-key-erased-a-renewed-collection.md)
 - [A `SET` through the other side's keeper showed half of its own site's `MSET`](bugs/set-through-the-other-sides-keeper.md)
+- [A token's mark of settled doubts outlived its records](bugs/settled-mark-outlived-its-records.md)
 - [Seven oddities of merges (five open)](bugs/seven-oddities-of-merges.md)
 - [An HTTP app with another app's token could never write a key that the other kept writing](bugs/shared-token-starved-http.md)
 - [Breaks of just under 2 s gave a second host again](bugs/short-break-gave-two-hosts-again.md)
@@ -795,11 +805,13 @@ By the name of the file.
 - [Starved caches hung the disk that all nodes share](bugs/starved-caches-hung-the-disk.md)
 - [A starved host kept a lost standby for 5 s](bugs/starved-host-kept-a-lost-standby.md)
 - [A starved host kept its office](bugs/starved-host.md)
+- [A starved keeper held its answers through two elections](bugs/starved-keeper-held-its-answers.md)
 - [A leaf was dropped under a load that all nodes shared](bugs/starved-leaf-was-dropped.md)
 - [A starved run of `tidewater` broke three promises about answers](bugs/starved-tidewater-answered-wrongly.md)
 - [The status gave no cause for a link that could not be made](bugs/status-gave-no-cause.md)
 - [With a short timeout, the status called a sound node stuck](bugs/status-outlasted-short-timeout.md)
 - [A steady counter was refused for as long as it had been running](bugs/steady-counter-refused.md)
+- [A steady counter was doubted for twice as long on a busy node](bugs/steady-counter-was-doubted-twice-over.md)
 - [A stock's correction was taken from another site's share](bugs/stock-correction-took-another-share.md)
 - [A stock stopped taking back resent takes](bugs/stock-stopped-correcting-resends.md)
 - [A polite stop cut a pipeline, and its resend counted twice](bugs/stop-cut-a-pipeline.md)

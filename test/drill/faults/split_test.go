@@ -76,13 +76,17 @@ func (m splitMesh) awaitHosts(hosts map[string]string) {
 // awaitValues waits until every node gives a key's value, and then its history. A missing value is nil.
 func (m splitMesh) awaitValues(key string, want ...any) {
 	m.t.Helper()
-	deadline := time.Now().Add(30 * time.Second)
+	deadline, last := time.Now().Add(30*time.Second), ""
 	for _, n := range m.Nodes() {
 		await(m.t, time.Until(deadline), fmt.Sprint(key, " to be ", want, " on ", n.ID), func() bool {
 			got, err := m.try(n.ID, "MGET", key).Slice()
 			losers, err2 := m.try(n.ID, "ATOLL.CONFLICTS", key).Slice()
 			for _, loser := range losers {
 				got = append(got, loser.(map[any]any)["value"])
+			}
+			if text := fmt.Sprint(n.ID, " gives ", got, err, err2); text != last {
+				last = text
+				m.t.Log(text)
 			}
 			return err == nil && err2 == nil && slices.Equal(got, want)
 		})
@@ -107,8 +111,9 @@ func TestAThreeWaySplitHealsInEveryOrder(t *testing.T) {
 		m.Fault(t, "{do: split, sides: "+first.sides+"}")
 		m.awaitHosts(map[string]string{first.guest: first.host})
 		m.Fault(t, "{do: heal}")
-		m.awaitValues(key, "last in b-1", "last in a-1", "last in c-1")
+		// Each side's increment is its last write. A listing before that could catch an early value, which then stays listed.
 		m.awaitValues(counter, "7")
+		m.awaitValues(key, "last in b-1", "last in a-1", "last in c-1")
 	}
 }
 

@@ -689,6 +689,7 @@ By the name of the file.
 - [In a merge over a thin link, repeated answers and backlog shut out a site's writes](bugs/repeated-answers-filled-a-thin-link.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
 - [A repeated take blocked the take behind it](bugs/repeated-take-blocked-its-pipeline.md)
+- [A replaced value was listed in a merge of three islands (open)](bugs/replaced-value-was-listed-in-a-merge.md)
 - [A sound UTF-16 file was called cut short](bugs/replacement-character-in-an-import.md)
 - [A replayed "gone" ended a link](bugs/replayed-gone.md)
 - [A refusal began with two dashes](bugs/reply-began-twice.md)

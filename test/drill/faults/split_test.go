@@ -111,9 +111,8 @@ func TestAThreeWaySplitHealsInEveryOrder(t *testing.T) {
 		m.Fault(t, "{do: split, sides: "+first.sides+"}")
 		m.awaitHosts(map[string]string{first.guest: first.host})
 		m.Fault(t, "{do: heal}")
-		// Each side's increment is its last write. A listing before that could catch an early value, which then stays listed.
-		m.awaitValues(counter, "7")
 		m.awaitValues(key, "last in b-1", "last in a-1", "last in c-1")
+		m.awaitValues(counter, "7")
 	}
 }
 

@@ -50,7 +50,7 @@ async def test(mesh, control):
     for attempt in range(1, 10):
         if attempt > 3 and (control or torn):
             break
-        await asyncio.sleep(3)
+        await asyncio.sleep(3 if attempt < 3 or torn or control else 25)  # A gateway that keeps crashing is held down for a while.
         c, first, began = await mesh.connect("camp2"), last, len(log)
         gateway = await mesh.connect("camp1")  # It gets new writes first. A keeper behind it may get them only with the gap.
         await mesh.stop("camp0")

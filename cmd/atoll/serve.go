@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -126,6 +127,9 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.Lookup("pprof").Hidden = true
 }
 
+// Its samples take half a percent of a node's time. The rate is the process's, and tests run several nodes in one.
+var stopSamplingMemory = sync.OnceFunc(func() { runtime.MemProfileRate = 0 })
+
 func runServe(cmd *cobra.Command, f *serveFlags) error {
 	given, err := f.load(cmd)
 	if err == nil && f.show {
@@ -138,7 +142,7 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 		return err
 	}
 	if !f.node.Pprof {
-		runtime.MemProfileRate = 0 // its samples take half a percent of a node's time
+		stopSamplingMemory()
 	}
 	var log *slog.Logger
 	queue := newLogQueue(cmd.ErrOrStderr(), func(lines int64) { log.Warn("the log was not being read, and lost lines", "lines", lines) })

@@ -9,6 +9,7 @@ import (
 	"atoll/internal/api/guard"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/island/order"
 )
 
 // closesAfterSilence sends a write with its close, on a connection that has been silent for a second. It gives the reply.
@@ -110,6 +111,25 @@ func TestTheHostLearnsWhenADelayedWriteOfADepartedClientWasSent(t *testing.T) {
 			t.Errorf("a write from %d to %d keeps what it replaces by %+v", before, after, op.Spared)
 		}
 	}
+}
+
+// The replies ahead of the write are what asks its client, so the wait for word cannot run out before they are sent.
+func TestASlowNodeStillLearnsThatADelayedWritesClientHasGone(t *testing.T) {
+	f := start(t, Config{})
+	f.stall()
+	c := f.dial()
+	c.send("SET a 1", "MGET a k", "SET k old")
+	f.awaitOps(1)
+	c.Close()
+	time.Sleep(2 * briefBurst)
+	f.drag.Store(int64(farewellPoll))
+	f.takeWaiting().Done(order.Outcome{Results: make([]record.Result, 1)})
+	f.awaitOps(1)
+	last := f.takeWaiting()
+	if last.Ops[0].Turn.Since == 0 {
+		t.Error("the host is not told when it was sent")
+	}
+	last.Done(f.expiry)
 }
 
 func TestAnHTTPSClientThatWaitsIsToldFromOneThatHasGone(t *testing.T) {

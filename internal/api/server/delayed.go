@@ -16,12 +16,17 @@ func (c *conn) noteDelay(f *flight, now time.Duration) bool {
 	if now-f.sent.quietSince < briefBurst || c.justSeenOpen(now) || !c.mayHaveLeft(f) || now-c.sentBy(f) < briefBurst || c.cannotBegin(f) {
 		return true
 	}
-	if c.askedUntil == 0 {
-		c.askedUntil = now + f.sent.sock.ackNow() + farewellPoll
-	}
 	stays, sure := c.stays(f, false)
-	f.gone = sure && !stays
-	return sure || now >= c.askedUntil
+	if f.gone = sure && !stays; sure {
+		return true
+	}
+	if c.askedUntil == 0 {
+		if len(c.out.Buf) > 0 && c.sock.unsent() == 0 { // these replies are the question, and the round trip starts when they leave
+			return false
+		}
+		c.askedUntil = c.server.backend.Now() + f.sent.sock.ackNow() + farewellPoll
+	}
+	return now >= c.askedUntil
 }
 
 // justSeenOpen has the poller ask about all connections at once, where each would otherwise ask about itself.

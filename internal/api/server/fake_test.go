@@ -43,6 +43,7 @@ type fake struct {
 	arrivals        atomic.Pointer[chan func()] // if not nil, for the test to let them go on
 	lead            atomic.Int64                // of its mesh clock
 	pause           atomic.Int64                // for which the next reader of its clock is held up
+	drag            atomic.Int64                // for which every reader is
 	givenUp         atomic.Int32
 	allowance       atomic.Pointer[order.Allowance]
 	held            atomic.Pointer[frontier.Frontier]
@@ -97,7 +98,7 @@ func start(t testing.TB, cfg Config) *fake {
 }
 
 func (f *fake) Now() time.Duration {
-	time.Sleep(time.Duration(f.pause.Swap(0)))
+	time.Sleep(time.Duration(f.pause.Swap(0) + f.drag.Load()))
 	return time.Since(f.born) + time.Hour
 }
 

@@ -17,6 +17,7 @@ from lib.resp import Refusal
 
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32), "hq2": ("hq", 16), "camp0": ("camp", 8), "camp1": ("camp", 4), "camp2": ("camp", 2)}
 LEGAL = [[None, None], ["1", "1"], ["1", "2"]]
+ONE_WAY = 0.15  # New writes come a round trip ahead of the gap, less up to 0.1 s for which they wait for a train and a sync.
 
 
 def ahead(writes, alone):
@@ -27,7 +28,14 @@ def ahead(writes, alone):
     return {i for i, n in incremented.items() if not all(shown[place.get(("mset", i), 0) : n])}, shown != sorted(shown, reverse=True)
 
 
+async def shows_increment(node, pairs):
+    node.send(*[("ATOLL.PEEK", f"b:{i}") for i in pairs])
+    return "2" in [(await node.reply())[1] for _ in pairs]
+
+
 async def test(mesh, control):
+    give = mesh.give
+    mesh.give = lambda a, b, packet: (a, b) in mesh.cut or give(a, b, packet)  # A break also loses what is on its way.
     await mesh.up()
     last, log, torn = 0, [], 0
 
@@ -47,18 +55,17 @@ async def test(mesh, control):
             await asyncio.sleep(0.01)
 
     app = asyncio.create_task(write())
-    for attempt in range(1, 10):
-        if attempt > 3 and (control or torn):
-            break
-        await asyncio.sleep(3 if attempt < 3 or torn or control else 25)  # A gateway that keeps crashing is held down for a while.
+    for attempt in (1, 2, 3):  # After that, camp0 is held down, and is no longer the gateway.
+        await asyncio.sleep(3)
         c, first, began = await mesh.connect("camp2"), last, len(log)
         gateway = await mesh.connect("camp1")  # It gets new writes first. A keeper behind it may get them only with the gap.
         await mesh.stop("camp0")
-        await asyncio.sleep(0.2)
-        seen = (await gateway("ATOLL.PEEK", "last"))[1]
-        while (await gateway("ATOLL.PEEK", "last"))[1] == seen:
+        await asyncio.sleep(0.1)
+        seen = int((await gateway("ATOLL.PEEK", "last"))[1])
+        while not await shows_increment(gateway, range(seen + 1, last + 1)):
             await asyncio.sleep(0.002)
-        await asyncio.sleep(2 if control else 0.02 * (attempt % 2))
+        if control or torn:  # Once a pair has been torn, let a part of the gap come.
+            await asyncio.sleep(2 if control else ONE_WAY * attempt / 2)
         mesh.split(["hq0", "hq1", "hq2"])
         pairs = range(first, last + 1)
         await asyncio.sleep(5)
@@ -90,4 +97,4 @@ async def test(mesh, control):
     return False, f"every pair was in a state that it had had, and {torn} torn ones were refused"
 
 
-run(NODES, test, delay=lambda a, b: 0 if NODES[a][0] == NODES[b][0] else 0.05)
+run(NODES, test, delay=lambda a, b: 0 if NODES[a][0] == NODES[b][0] else ONE_WAY)

@@ -1,7 +1,17 @@
-# A replaced value was listed in a merge of three islands (open)
+# A replaced value was listed in a merge of three islands
 
-`TestAThreeWaySplitHealsInEveryOrder` in `test/drill/faults` fails now and then on a busy machine: 2 of 40 run side by side, 0 of 8, 0 of 64 with extra logging, and once in the whole package. Each side sets a key twice. The host then lists `early in c-1`, which its own island had replaced, and that stays in the history beside `last in c-1`. All three failures were in the first order, where `c` joins just after `a` and `b` have met. No value is lost.
+**How it showed.** `TestAThreeWaySplitHealsInEveryOrder` in `test/drill/faults` failed in 3 of 115 runs on a busy machine. Each side sets a key twice. The host listed `early in c-1`, which its own island had replaced, and that stayed in the history.
 
-`storage/store/passing.go` should hold such a loser back until the rest of its log has come. A guess, not checked: `c`'s log is already in `named`, but not yet in `coming`, which has only what is in reach. Whether the last release does the same is not known.
+**Cause.** A keeper holds a new loser back until its record is named and no more of its log is coming. But the feed brings the start of another island's log before that island has said where it ends. The host's next proof then names what the host holds, and so do its account and the next opening. So the first two records of `c` were named, the other four were not, and nothing seemed to be coming. The third island is not needed. It only delays the opening that names the rest.
 
-**A wrong step.** I took the test's polling for the cause, and made it await the counter first; 40 of 40 then passed. A second reader showed that the manual promises what the old test checks. The test is as it was, and now logs what it was given. **So it can fail in CI until this is fixed.**
+**Fix.** The barrier tells a log whose end it knows from one that is only named (`fresh/log_ends.go`). Records that this side has fetched count once their own side has listed them, or after 2 s with no meeting. Nothing new counts while an unsealed island is in reach, since any holder in an opening may have a part of its log.
+
+| Also considered | Why not |
+|---|---|
+| Hold back only while `Meeting` | On seed 38 the host has the records before its view shows any sign of `c` |
+| Hold every new loser until it has lasted 2 s | A status with no merge would no longer mean that the conflicts are listed |
+| Stop the feed until the opening | It slows every merge, to mend a listing |
+
+**Test.** `TestNoNodeListsAReplacedValueAsThreeIslandsHeal` lists the key on every node each millisecond, while random nodes run late. At least 7 of its first 79 seeds failed before. None of 300 does now.
+
+**A wrong step.** I first took the real test's polling for the cause, and made it await the counter first; 40 of 40 then passed. A second reader showed that the manual promises what the old test checks, so it is as it was.

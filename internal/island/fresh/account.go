@@ -268,6 +268,8 @@ func (b *Barrier) hear(now time.Duration) {
 		}
 	}
 	own := b.opening.Own()
+	b.noteStrays(now, ours)
+	b.ends.explain(foreign)
 	b.name(b.knownAt, ours.Intersect(own).Minus(b.named))
 	b.name(never, ours.Minus(b.named))
 	b.excuse(now, foreign.Minus(own), ofStrangers)

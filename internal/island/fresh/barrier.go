@@ -30,6 +30,7 @@ type Barrier struct {
 	witness  witness
 	side     company
 	losses   losses
+	ends     logEnds
 	wary     bool
 
 	reminders  []reminder
@@ -162,6 +163,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 	}
 	b.doubts.unlisted = len(rivals) > 0 || !b.accounts.complete(b.opening.Run())
 	b.doubts.meeting = b.absent.linksAcross(now)
+	b.noteRivals(rivals)
 	b.hear(now)
 	b.review(now, now)
 }
@@ -230,7 +232,7 @@ func (b *Barrier) Stalled(frozeAt, now time.Duration) {
 // Follow moves to a new epoch. leaders are as for SetView.
 func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	last := b.opening
-	b.followedAt = now
+	b.followedAt, b.ends.meeting = now, true // until SetView has looked
 	b.last, b.opening, b.proof, b.hostHad = last, o, Proof{Holds: o.Own()}, o.Inherited().Minus(o.HostLacks)
 	b.accounts.follow(o, last.Run())
 	b.witness.ordered = b.witness.ordered.Intersect(b.named).Union(o.Own())
@@ -242,6 +244,8 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	b.name(b.knownAt, ours.Intersect(last.Own()))
 	// This island's holders may have fetched another's records before they reported.
 	foreign = foreign.Union(ours.Minus(b.named).Intersect(o.Others(last.Epoch)))
+	b.noteStrays(now, ours.Minus(foreign))
+	b.ends.explain(o.Others(last.Epoch))
 	b.name(b.fetchedAfter(), ours.Minus(b.named).Minus(foreign))
 	b.name(never, foreign.Intersect(o.From(last, func(id string) bool { return !b.absent.split(now, id) })))
 	if o.Parent(last.Epoch) == nil && b.voidFrom != forever && b.doubts.ofOthers(now, &b.absent, o) {
@@ -299,6 +303,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 	own, first := b.opening.Own(), !b.Proved()
 	b.name(b.knownAt, p.Holds.Intersect(own))
 	b.hear(now)
+	b.noteStrays(now, p.Holds)
 	b.name(never, p.Holds.Minus(b.named))
 	if b.doubts.blindFrom != never { // it takes the host's word of its island, and may not have heard these records' holders yet
 		b.name(never, p.Owed.Minus(b.named))

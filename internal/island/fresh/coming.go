@@ -41,6 +41,3 @@ func (b *Barrier) OutOfIsland(records frontier.Frontier) frontier.Frontier {
 func (b *Barrier) Missed(held frontier.Frontier) frontier.Frontier {
 	return b.firstHolds.Union(gapsIn(held)).Intersect(b.opening.Own()).Intersect(b.reach).Minus(held)
 }
-
-// Named is the records that the node has had word of.
-func (b *Barrier) Named() frontier.Frontier { return b.named }

@@ -94,6 +94,7 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 		b.reach = b.reach.Union(records)
 	}
 	b.unname(b.Void())
+	b.ends.review(now, b.named)
 	b.reviewCarried()
 	b.reviewLosses()
 	b.backlog = b.named.Minus(b.opening.Own()).Intersect(b.reach)

@@ -16,7 +16,7 @@ type news struct {
 	own           frontier.Origin
 }
 
-// Await takes the records that the node knows its island to have, those that a merge has yet to bring, and the log of its epoch.
+// Await takes the records of whose logs the node knows the end, those that a merge has yet to bring, and the log of its epoch.
 // It takes no lock, and allocates only if they have changed.
 func (s *Store) Await(named, coming frontier.Frontier, own frontier.Origin) {
 	var room [32]frontier.Range

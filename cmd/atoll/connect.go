@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -38,6 +39,9 @@ func (f *connectFlags) add(flags *pflag.FlagSet) {
 func (f *connectFlags) options(cmd *cobra.Command) (client.Options, error) {
 	if _, err := loadSettings(cmd); err != nil {
 		return client.Options{}, err
+	}
+	if strings.ContainsAny(strings.Join(f.addresses, ","), "/@") {
+		return client.Options{}, errors.New("--resp takes HOST:PORT, not a URL: log in with --user and --password-file, and give --tls for TLS")
 	}
 	opts := client.Options{Addrs: f.addresses, User: f.user, RetryFor: max(f.retryFor, 1), OnceForSets: true}
 	password, err := settings.ReadSecret(f.passwordFile, passwordVariable, warnOfMode(cmd))

@@ -110,7 +110,7 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, read func(sour
 			kept += fmt.Sprintf(" Left out %s that had expired.", console.Count(done.Expired, "key"))
 		}
 		if spool.Skipped() > 0 {
-			kept += fmt.Sprintf(" Skipped %s, named above.", console.Count(spool.Skipped(), "key"))
+			kept += fmt.Sprintf(" Skipped %s.", console.Count(spool.Skipped(), "key"))
 		}
 		if done.Unsure > 0 {
 			kept += fmt.Sprintf(" Up to %d of those may be this run's own: a fault took the answer to an earlier attempt.", done.Unsure)
@@ -123,7 +123,7 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, read func(sour
 		} else if spool.Users() > 1 {
 			kept += fmt.Sprintf(" Left out %s: give --users to restore them.", console.Count(spool.Users(), "user"))
 		}
-		return printLine(cmd, "Wrote %s.%s", describeCounts(done.Counts), kept)
+		return cmp.Or(printLine(cmd, "Wrote %s.%s", describeCounts(done.Counts), kept), skippedError(spool, "lacks"))
 	})
 	write := cmd.RunE
 	cmd.Args = cobra.ExactArgs(1)
@@ -133,11 +133,21 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, read func(sour
 			return err
 		}
 		defer spool.Close()
-		if *dryRun {
+		if err := skippedError(spool, "would lack"); *dryRun && err != nil {
+			return advise(err, fmt.Sprintf("The rest is good: %s. Nothing was written.", describeCounts(spool.Counts)))
+		} else if *dryRun {
 			return printLine(cmd, "The %s is good: %s. Nothing was written.", spool.Source(), describeCounts(spool.Counts))
 		}
 		return write(cmd, args)
 	}
+}
+
+// skippedError fails a job that is not whole, so that no script goes on to retire the old server.
+func skippedError(spool *bulk.Spool, lacks string) error {
+	if spool.Skipped() == 0 {
+		return nil
+	}
+	return fmt.Errorf("the copy %s %s, named above", lacks, console.Count(spool.Skipped(), "key"))
 }
 
 func describeCounts(n bulk.Counts) string {
@@ -193,7 +203,8 @@ A CSV file needs a header with the columns "key" and "value", and may be as a
 spreadsheet saved it. JSON Lines has {"key": …, "value": …} on each line.
 
 redis://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE] copies the keys of a running Redis
-or Valkey with their deadlines, and names those that it skips. rediss:// uses TLS.
+or Valkey with their deadlines. If it must skip some, it names them, copies the rest
+and exits with 1. rediss:// uses TLS, and valkey:// and valkeys:// mean the same.
 The password may be in REDISCLI_AUTH instead.`,
 		Example: "  atoll import stock.jsonl\n  atoll import wards.csv --key-column Ward --value-column Beds --add-prefix beds:\n  atoll import redis://192.0.2.9:6379",
 	}
@@ -217,7 +228,7 @@ The password may be in REDISCLI_AUTH instead.`,
 		return bulk.Discard
 	}
 	loadCommand(cmd, existing, func(source string) (*bulk.Spool, error) {
-		if bulk.IsRedisURL(source) {
+		if bulk.IsURL(source) {
 			return readRedis(cmd, source, *prefix)
 		}
 		opts.Note = func(text string) { console.Note(cmd.ErrOrStderr(), text) }

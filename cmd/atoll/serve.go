@@ -206,6 +206,8 @@ func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
 	}
 	if cfg.Role, err = cache.ParseRole(f.role); err != nil {
 		return cfg, fmt.Errorf("--role: %w", err)
+	} else if cfg.Solo && cfg.Role == cache.RoleCache {
+		return cfg, errors.New("--solo needs a whole copy, so it cannot go with --role cache")
 	}
 	if apps, http := node.ConnectionRoom(); apps < cfg.MaxConnections {
 		cfg.MaxConnections = apps
@@ -264,8 +266,6 @@ func (f *serveFlags) check() error {
 		return errors.New("--log-format must be text or json")
 	case f.node.HistoryAge != 0 && f.node.HistoryAge < time.Second:
 		return errors.New("--history-age must be 1s or more, or 0 to keep all history")
-	case f.node.Solo && f.node.Role == cache.RoleCache:
-		return errors.New("--solo needs a whole copy, so it cannot go with --role cache")
 	case f.node.MaxConnections < 1:
 		return errors.New("--max-connections must be 1 or more")
 	}

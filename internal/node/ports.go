@@ -18,10 +18,11 @@ var ErrNeedsPassword = errors.New("it is not on loopback, so it needs a password
 func Check(cfg Config, dir string) error {
 	_, _, appErr := appAddresses(cfg)
 	_, tlsErr := loadTLS(cfg.TLSCertFile, cfg.TLSKeyFile)
+	_, originErr := allowedOrigins(cfg)
 	if _, err := net.ResolveUDPAddr("udp", cfg.Listen); err != nil {
 		return fmt.Errorf("mesh port: %w", err)
 	}
-	return cmp.Or(appErr, tlsErr, disk.CheckOwner(dir, member.MeshID(cfg.Secret), cmp.Or(cfg.CopyOf, cfg.ID)))
+	return cmp.Or(appErr, tlsErr, originErr, disk.CheckOwner(dir, member.MeshID(cfg.Secret), cmp.Or(cfg.CopyOf, cfg.ID)))
 }
 
 // appAddresses resolves the TCP ports, and refuses to leave them open to strangers.

@@ -34,8 +34,8 @@ func TestAnImportCopiesAValkey(t *testing.T) {
 	}
 	compare := func(wrote string) {
 		out, err := run("redis://mover:s%40cret@" + source)
-		for _, want := range []string{wrote, "Skipped 4 keys", `large value"`, `large member"`, `large entry"`, `large key`, "in 1 of the hashes"} {
-			if err != nil || !strings.Contains(out, want) {
+		for _, want := range []string{wrote, "Skipped 4 keys", "atoll: the copy lacks 4 keys", `large value"`, `large member"`, `large entry"`, `large key`, "in 1 of the hashes"} {
+			if err == nil || !strings.Contains(out, want) {
 				t.Fatalf("the import ended with %v, and lacks %q: %s", err, want, out)
 			}
 		}
@@ -60,7 +60,7 @@ func TestAnImportCopiesAValkey(t *testing.T) {
 	compare("Wrote 1213 keys")
 
 	both.valkey.pipeline(words("LPUSH ~q new", p))
-	if out, err := run("redis://"+source, "--keep-existing"); err != nil || !strings.Contains(out, "left the list") {
+	if out, err := run("redis://"+source, "--keep-existing"); err == nil || !strings.Contains(out, "left the list") || !strings.Contains(out, "atoll: the copy lacks 4 keys") {
 		t.Errorf("--keep-existing gave %v: %s", err, out)
 	}
 	expect(t, "the list that was kept", both.atoll.together(sentences("SET ~fence 2; LRANGE ~q 0 -1", p)...), "+OK\r\n*1\r\n$0\r\n\r\n")
@@ -70,4 +70,45 @@ func TestAnImportCopiesAValkey(t *testing.T) {
 			t.Errorf("%s gave %v: %s", address, err, out)
 		}
 	}
+}
+
+func TestADryRunNamesTheKeysThatAnImportSkips(t *testing.T) {
+	m, err := meshtest.Calm()
+	must(t, err)
+	binary, err := meshtest.Binary()
+	must(t, err)
+	source, p := startValkey(t), meshtest.Prefix(t)
+	atoll, valkey := dial(t, m.Addr(meshtest.Keeper), 2), dial(t, source, 2)
+	run := func(flags ...string) (string, error) {
+		out, err := command(t, binary, append([]string{"import", "valkey://" + source, "--resp", m.Addr(meshtest.Keeper)}, flags...)...).CombinedOutput()
+		return string(out), err
+	}
+
+	const millennium = 1000 * 365 * 24 * 3600
+	valkey.pipeline(sentences(fmt.Sprintf("SET ~s v EX %d; XADD ~x 5-1 f v; EXPIRE ~x %[1]d; SADD ~e a; PEXPIREAT ~e 9223372036854775807", millennium), p)...)
+	valkey.pipeline(append(words("XADD ~x 6-1", p), strings.Fields(strings.Repeat("f v ", 509))...))
+	for _, flags := range [][]string{{"--dry-run"}, nil} {
+		if out, err := run(flags...); err != nil || !strings.Contains(out, "3 keys") {
+			t.Fatalf("%q gave %v: %s", flags, err, out)
+		}
+	}
+	atoll.pipeline(words("SET ~late mine", p))
+	for _, key := range []string{"s", "x", "e"} {
+		var ttl int64
+		_, _ = fmt.Sscanf(atoll.pipeline(words("TTL ~"+key, p))[0], ":%d", &ttl) // it stays 0
+		expect(t, fmt.Sprint(key, " to live for a millennium, not ", ttl), ttl > millennium-3600 && (ttl < millennium+3600 || key == "e"), true)
+	}
+
+	wide := append(words("XADD ~wide *", p), strings.Fields(strings.Repeat("f v ", 510))...)
+	valkey.pipeline(append(sentences("XADD ~late 5-1 f v; XADD ~late 99999999999999-1 f v", p), wide, []string{"XADD", p + "large", "*", "f", strings.Repeat("x", 61<<10)},
+		[]string{"XGROUP", "CREATE", p + "group", strings.Repeat("g", 2000), "0", "MKSTREAM"})...)
+	for _, flags := range [][]string{{"--dry-run"}, nil} {
+		out, err := run(flags...)
+		for _, want := range []string{"3 keys", "4 keys", `late": `, `wide": `, `large": `, `group": `} {
+			if err == nil || !strings.Contains(out, want) {
+				t.Fatalf("%q gave %v, and lacks %q: %s", flags, err, want, out)
+			}
+		}
+	}
+	expect(t, "the key of a skipped stream", atoll.together(sentences("SET ~fence 1; GET ~late", p)...), "+OK\r\n$4\r\nmine\r\n")
 }

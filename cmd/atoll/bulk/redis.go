@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"regexp"
 	"slices"
@@ -42,17 +43,21 @@ const (
 	redisTimeout = time.Minute // for one reply, which may be a whole collection
 )
 
-// IsRedisURL tells a server from a file.
-func IsRedisURL(source string) bool {
-	return strings.HasPrefix(source, "redis://") || strings.HasPrefix(source, "rediss://")
-}
+var urlStart = regexp.MustCompile(`^[A-Za-z][\w+.-]*://`)
+
+// IsURL tells a server from a file.
+func IsURL(source string) bool { return urlStart.MatchString(source) }
+
+var redisSchemes = map[string]string{"redis": "redis", "rediss": "rediss", "valkey": "redis", "valkeys": "rediss"}
 
 // SpoolRedis reads the keys of a server's database.
 func SpoolRedis(ctx context.Context, address string, opts RedisOptions) (*Spool, error) {
 	parsed, err := url.Parse(address)
-	if err != nil || parsed.Hostname() == "" { // the error would quote the password
+	// The error would quote the password. An @ after the host means that a sign in the password was taken for the host's end.
+	if err != nil || parsed.Hostname() == "" || redisSchemes[parsed.Scheme] == "" || strings.Contains(parsed.Path+parsed.RawQuery+parsed.Fragment, "@") {
 		return nil, errors.New("give the server as redis://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE], and percent-encode any signs in the password")
 	}
+	parsed.Scheme = redisSchemes[parsed.Scheme]
 	source := &redisSource{RedisOptions: opts, url: parsed}
 	spool, err := newSpool(func(add func(backup.Record) error) error { return source.read(ctx, add) })
 	if err != nil {
@@ -119,7 +124,7 @@ func (r *redisSource) read(ctx context.Context, add func(backup.Record) error) e
 		}
 		r.Progress(len(keys))
 	}
-	return nil
+	return r.checkStreams(conn)
 }
 
 var databaseLine = regexp.MustCompile(`(?m)^db(\d+):keys=(\d+)(?:.*(?:subexpiry|keys_with_volatile_items)=([1-9]\d*))?`)
@@ -213,12 +218,12 @@ func (r *redisSource) receive(conn redis.Conn, key, kind string) ([]backup.Recor
 	return records, nil
 }
 
-// deadlineIn takes a reply to PTTL. No deadline is later than a century from now.
+// deadlineIn takes a reply to PTTL. It stops at a hundred million years, so that no sum overflows.
 func deadlineIn(ttl int64) time.Time {
 	if ttl < 0 {
 		return time.Time{}
 	}
-	return time.Now().Add(time.Duration(min(ttl, (100*365*24*time.Hour).Milliseconds())) * time.Millisecond)
+	return time.UnixMilli(time.Now().UnixMilli() + min(ttl, math.MaxInt64/2))
 }
 
 func recordsOf(whole backup.Record, kind string, reply any) (records []backup.Record, problem string) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,9 +13,23 @@ import (
 
 	"atoll/client"
 	"atoll/internal/data/phrase"
+	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
 )
 
 // A server's stream is copied by adding its entries again, in order.
+
+// checkStreams skips those that a node would refuse, before a copy has replaced their keys.
+func (r *redisSource) checkStreams(conn redis.Conn) error {
+	r.streams = slices.DeleteFunc(r.streams, func(key string) bool {
+		err := (&streamCopy{redisSource: r, conn: conn, from: key, to: r.Prefix + key}).check()
+		if err != nil && conn.Err() == nil {
+			r.skip(key, err.Error())
+		}
+		return err != nil
+	})
+	return conn.Err()
+}
 
 func (r *redisSource) copyStreams(ctx context.Context, c *client.Client, opts LoadOptions, total *Loaded) error {
 	if len(r.streams) == 0 {
@@ -57,6 +72,43 @@ func compareIDs(a, b string) int {
 	aTime, aSeq, _ := strings.Cut(a, "-")
 	bTime, bSeq, _ := strings.Cut(b, "-")
 	return cmp.Or(byNumber(aTime, bTime), byNumber(aSeq, bSeq))
+}
+
+func (s *streamCopy) check() error {
+	err := s.readGroups()
+	for _, g := range s.groups {
+		err = cmp.Or(err, refusalOf("XGROUP", "CREATE", s.to, g.name, "0"))
+	}
+	if err != nil {
+		if exists, _ := redis.Bool(s.conn.Do("EXISTS", s.from)); !exists {
+			return nil // the copy counts it as expired
+		}
+		return err
+	}
+	return s.readEntries(func(batch []copiedEntry) error {
+		for _, e := range batch {
+			if err := refusalOf(e.command...); err != nil {
+				return fmt.Errorf("entry %s: %w", e.id, err)
+			}
+		}
+		return nil
+	})
+}
+
+// refusalOf checks a command on a stream as a node does.
+func refusalOf(command ...any) error {
+	const mostWords = record.MaxOps - 3 // the client puts it in a transaction under an ID
+	if len(command) > mostWords {
+		return fmt.Errorf("it has over %d fields", (mostWords-3)/2)
+	}
+	var words [][]byte
+	for _, word := range command {
+		words = append(words, fmt.Appendf(nil, "%s", word))
+	}
+	if _, refusal := stream.Parse(words); refusal != "" {
+		return errors.New(strings.TrimPrefix(refusal, "ERR "))
+	}
+	return nil
 }
 
 func (s *streamCopy) run(ctx context.Context, existing Policy, total *Loaded) error {
@@ -105,7 +157,7 @@ func (s *streamCopy) write(ctx context.Context, deadline time.Time) error {
 	if err := insist(ctx, s.c, []any{"DEL", s.to})[0].Err; err != nil {
 		return err
 	}
-	if err := s.copyEntries(ctx); err != nil {
+	if err := s.readEntries(func(batch []copiedEntry) error { return s.add(ctx, batch) }); err != nil {
 		return err
 	}
 	var last [][]any
@@ -116,7 +168,7 @@ func (s *streamCopy) write(ctx context.Context, deadline time.Time) error {
 		last = [][]any{{"XGROUP", "CREATE", s.to, "import", "0", "MKSTREAM"}, {"XGROUP", "DESTROY", s.to, "import"}}
 	}
 	if !deadline.IsZero() {
-		last = append(last, []any{"PEXPIRE", s.to, time.Until(deadline).Milliseconds()})
+		last = append(last, []any{"PEXPIRE", s.to, deadline.UnixMilli() - time.Now().UnixMilli()})
 	}
 	for _, command := range last {
 		if _, err := s.c.Do(ctx, command...); err != nil {
@@ -167,8 +219,8 @@ func (e copiedEntry) size() (size int) {
 	return size
 }
 
-// copyEntries ends at the first page that is not full, so that it need not outrun a writer.
-func (s *streamCopy) copyEntries(ctx context.Context) error {
+// readEntries ends at the first page that is not full, so that it need not outrun a writer.
+func (s *streamCopy) readEntries(take func([]copiedEntry) error) error {
 	for from, last := "-", ""; ; from = last {
 		page, err := redis.Values(s.conn.Do("XRANGE", s.from, from, "+", "COUNT", batchRecords))
 		var batch []copiedEntry
@@ -182,12 +234,12 @@ func (s *streamCopy) copyEntries(ctx context.Context) error {
 			ms, _, _ := strings.Cut(last, "-")
 			e := copiedEntry{last, append([]any{"XADD", s.to, ms + "-*"}, fields...)}
 			if size+e.size() > batchBytes {
-				err, batch, size = s.add(ctx, batch), nil, 0
+				err, batch, size = take(batch), nil, 0
 			}
 			batch, size = append(batch, e), size+e.size()
 		}
 		if err == nil {
-			err = s.add(ctx, batch)
+			err = take(batch)
 		}
 		if err != nil || len(page) < batchRecords {
 			return err

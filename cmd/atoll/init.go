@@ -63,16 +63,20 @@ func runInit(cmd *cobra.Command, flags *folderFlags) error {
 	if made || flags.secretFile != "" {
 		where = cmp.Or(flags.secretFile, filepath.Join(flags.dir, secretFile))
 	}
+	start := "--dir " + flags.dir
+	if config := cmd.Flag(settings.ConfigFlag).Value.String(); config != "" {
+		start = "--config " + config + " " + start
+	}
 	fmt.Fprintf(cmd.OutOrStdout(), `Founded a mesh in %[1]s, as node %[2]s.
 
 Start this node:
-  atoll serve --dir %[1]s
+  atoll serve %[4]s
 
 Copy %[3]s to each other machine, keep it private, and join:
   atoll serve --secret-file FILE
 On another network, add: --site NAME --seed ADDRESS_OF_THIS_MACHINE
 
 Reads and writes begin once two nodes are up.
-`, flags.dir, flags.id, where)
+`, flags.dir, flags.id, where, start)
 	return nil
 }

@@ -58,3 +58,12 @@ func TestShowingTheSettingsRefusesWhatAStartWould(t *testing.T) {
 		}
 	}
 }
+
+func TestInitAdvisesAStartWithItsConfigFile(t *testing.T) {
+	var out strings.Builder
+	config := fileWith(t, "atoll.yaml", "dir: data\n")
+	meshtest.Must(t, prepareAtoll(t.Context(), &out, "init", "--config", config)())
+	if !strings.Contains(out.String(), "atoll serve --config "+config+" --dir ") {
+		t.Errorf("init printed %s", &out)
+	}
+}

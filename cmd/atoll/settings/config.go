@@ -1,7 +1,9 @@
 package settings
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,7 +19,14 @@ func (s *Settings) readConfig(path string) error {
 		return fmt.Errorf("read the config file: %w", err)
 	}
 	var entries map[string]yaml.Node
-	if err := yaml.Unmarshal(data, &entries); err != nil {
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	for err = decoder.Decode(&entries); err == nil; {
+		var more yaml.Node
+		if err = decoder.Decode(&more); err == nil && more.Content[0].Tag != "!!null" {
+			return fmt.Errorf("%s:%d: take out this ---, since the settings after it would not be read", path, more.Line)
+		}
+	}
+	if err != io.EOF {
 		return fmt.Errorf(`%s: want lines such as "site: north": %w`, path, err)
 	}
 	for name, entry := range entries {

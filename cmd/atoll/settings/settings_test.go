@@ -69,6 +69,7 @@ func TestPrecedence(t *testing.T) {
 	t.Setenv("ATOLL_ROLE", "")
 	expect(map[string]string{"site": "flag", "role": "folder", "resp": "folder", "seed": "", "secret-file": ""}, "# nothing\n")
 	expect(map[string]string{"http": ""}, "http:\n")
+	expect(map[string]string{"http": "file"}, "---\nhttp: file\n---\n# nothing more\n")
 }
 
 func TestConfigMistakesAreNamed(t *testing.T) {
@@ -77,6 +78,7 @@ func TestConfigMistakesAreNamed(t *testing.T) {
 		"\nmax-connections: many": `atoll.yaml:2: invalid argument "many"`,
 		"site: [a, b]":            "atoll.yaml:1: site:",
 		"site: a\nsite: b\n":      "already defined at line 1",
+		"site: a\n---\nrole: b\n": "atoll.yaml:2: take out this",
 		"site = a":                `want lines such as "site: north"`,
 	} {
 		if _, err := run(t, t.TempDir(), config); err == nil || !strings.Contains(err.Error(), want) {

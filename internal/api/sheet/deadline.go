@@ -3,6 +3,7 @@ package sheet
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -20,9 +21,12 @@ func DeadlineText(t time.Time) string {
 	return t.UTC().Format("2006-01-02T15:04:05.000Z07:00")
 }
 
+// takeDeadline needs a zone, since the file's writer may have been anywhere.
 func (row *Row) takeDeadline(text string) {
-	var err error
-	if row.ExpiresAt, err = time.Parse(time.RFC3339, text); err != nil || row.ExpiresAt.IsZero() {
-		row.Problem = cmp.Or(row.Problem, fmt.Sprintf("the deadline %.80q is not a time such as 2030-01-31T12:00:00Z", text))
+	for _, zone := range []string{"Z07:00", "Z0700", "Z07"} {
+		if row.ExpiresAt, _ = time.Parse("2006-01-02T15:04:05"+zone, strings.Replace(text, " ", "T", 1)); !row.ExpiresAt.IsZero() {
+			return
+		}
 	}
+	row.Problem = cmp.Or(row.Problem, fmt.Sprintf("the deadline %.80q is not a time such as 2030-01-31T12:00:00Z", text))
 }

@@ -210,3 +210,16 @@ func TestOnlyARowOfTagsUnderTheHeaderIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadlineMayBeAsDatabasesWriteIt(t *testing.T) {
+	for _, text := range []string{"2030-01-31T12:00:00Z", "2030-01-31 12:00:00Z", "2030-01-31T14:00:00+0200", "2030-01-31 07:00:00.000-05", "2030-01-31 17:30:00+05:30"} {
+		var row Row
+		if row.takeDeadline(text); row.Problem != "" || DeadlineText(row.ExpiresAt) != "2030-01-31T12:00:00.000Z" {
+			t.Errorf("%s gave %v: %s", text, row.ExpiresAt, row.Problem)
+		}
+	}
+	var row Row
+	if row.takeDeadline("2030-01-31 12:00:00"); row.Problem == "" {
+		t.Error("a time with no zone was taken")
+	}
+}

@@ -1,7 +1,9 @@
 package scenario
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"regexp"
 	"slices"
@@ -70,7 +72,11 @@ func (v value) oneOf(choices ...string) string {
 	return v.node.Value
 }
 
-func (v value) boolean() bool { return v.oneOf("true", "false") == "true" }
+func (v value) boolean() bool {
+	text := strings.ToLower(v.node.Value)
+	v.expect(text == "true" || text == "false", "one of true, false")
+	return text == "true"
+}
 
 func (v value) integer(least, most int) int {
 	n, err := strconv.Atoi(v.node.Value)
@@ -176,13 +182,21 @@ func fieldOr[T any](o object, field string, otherwise T, read func(value) T) T {
 // decode parses YAML and hands its one document to read.
 func decode(data []byte, read func(value)) error {
 	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	err := decoder.Decode(&document)
+	for err == nil {
+		var more yaml.Node
+		if err = decoder.Decode(&more); err == nil && more.Content[0].Tag != "!!null" {
+			return &Error{Line: more.Line, Problem: "take out this ---, since nothing after it would be read"}
+		}
+	}
+	if err != io.EOF {
 		return fmt.Errorf("not valid YAML: %s", strings.TrimPrefix(err.Error(), "yaml: "))
 	}
 	if len(document.Content) == 0 {
 		return &Error{Line: 1, Problem: "there is nothing to read"}
 	}
-	var err error
-	read(value{node: document.Content[0], err: &err})
-	return err
+	var mistake error
+	read(value{node: document.Content[0], err: &mistake})
+	return mistake
 }

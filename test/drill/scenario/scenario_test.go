@@ -184,3 +184,13 @@ func FuzzParseEvent(f *testing.F) {
 		}
 	})
 }
+
+func TestAScenarioMayBeAsYAMLAllows(t *testing.T) {
+	const site = "sites: [{name: hq, nodes: 1, ram_gib: [8], lan: {rtt: 1ms, mbit: 100}, solo: TRUE}]\n"
+	if s, err := Parse([]byte("---\n" + site + "---\n")); err != nil || !s.Sites[0].Solo {
+		t.Errorf("got %+v, %v", s, err)
+	}
+	if _, err := Parse([]byte(site + "---\nseed: 7\n")); err == nil || !strings.Contains(err.Error(), "line 2: take out this") {
+		t.Errorf("a second document gave %v", err)
+	}
+}

@@ -36,10 +36,18 @@ That job is still lost, as one is if a plain `LPOP` ends `UNCERTAIN`. Saving it 
 | The dashboard | It pages through 12,003 items, a sorted set by score and a hash, and shows a stock's shares. |
 | `--solo` | A truck popped, pushed and counted alone, kept that through a kill, and merged it. |
 
-## Small things that are left
+## Small things
 
-- `serve --show-settings` passes an `--allow-origin` that `serve` refuses.
-- `import --dry-run` does not check a stream's IDs, so it counted as good one that the import then skipped.
-- An import that skips keys exits with 0.
-- `valkey://` is taken for a file's name, and the error quotes it with its password.
-- A deadline over a century away is cut to that, with no note.
+The tester left five, which are fixed: [a password in an error](../bugs/error-showed-a-password.md), [three faults of imports](../bugs/import-passed-with-keys-missing.md), and [an unchecked origin](../bugs/settings-passed-unread.md).
+
+## The package and the container
+
+The amd64 package was installed with `apt` in a fresh Debian 12 from debootstrap. `systemd-analyze verify` passed its unit. The unit's command ran as the user `atoll`, with no capabilities, joined a second node and saved a write. Installing it again kept the node and its settings. Removing and purging it left `/var/lib/atoll`, as meant. It also left the link that enables the service, if systemd was not running; that is fixed.
+
+No systemd ran the unit, so its sandbox is untried, as is `LimitNOFILE`, which this machine refused. The arm64 package has a static arm64 program, and was not run.
+
+No container was built. The file's steps were done by hand, and two such roots founded a mesh, imported, backed up and restored under `chroot`. Reading the file found a fault: a default on `ARG TARGETARCH` replaces BuildKit's own value ([buildx 510](https://github.com/docker/buildx/issues/510)), so arm64 would have got the amd64 program. The fix is untried too.
+
+## Files as people write them
+
+`variants` wrote 155 forms of a config file, a CSV file, a JSON Lines file and a scenario. None was misread in silence, and none crashed. Three ordinary forms were refused, and are now read: a deadline with a space for its `T`, one with no colon in its offset, and `TRUE` in a scenario. The one silent misread, [a second YAML document](../bugs/settings-passed-unread.md), came from reading the code.

@@ -82,7 +82,7 @@ func (m *Mesh) initialState() *topology.Topology {
 
 func (m *Mesh) start(ctx context.Context) error {
 	for _, step := range []func() error{
-		m.checkCanForm, m.fillOptions, m.lockFolder, m.assignPorts, m.prepareFolders, m.startEmulator, m.gateSyncs, m.startNodes,
+		m.checkCanForm, m.fillOptions, m.lockFolder, m.assignPorts, m.prepareFolders, m.startEmulator, m.gateSyncs, m.shareHugePages, m.startNodes,
 		func() error { return m.awaitServing(ctx) },
 		m.listenForFaults,
 		func() error { return writeJSON(m.path(nodesFile), m.nodes) },

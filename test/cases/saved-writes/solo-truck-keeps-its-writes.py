@@ -18,7 +18,8 @@ def test() -> tuple[bool, str]:
         mesh.client("a-0").insist("SET", "beds", 12)
         if not CONTROL:
             mesh.split("b")
-            until("an island of one", lambda: mesh.info("a-0")["atoll_members"] == "2")
+            # Until the truck too has noticed, it would send its write, which would be UNCERTAIN.
+            until("an island of one", lambda: [mesh.info(n)["atoll_members"] for n in ("a-0", "b-0")] == ["2", "1"])
         truck = mesh.client("b-0")
         totals = [truck.insist("INCR", "reports") for _ in range(5)]
         mesh.fault("kill", node="b-0")

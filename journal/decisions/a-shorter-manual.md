@@ -5,7 +5,7 @@ Each fix had added its exception to the users' pages, and its line to the change
 | Words | Before | After |
 |---|---|---|
 | Users' pages | 20,125 | 17,700 |
-| `docs/internals/edge-cases.md`, new | | about 2,000 |
+| `docs/internals/edge-cases.md`, new | | 2,100 |
 | The changelog | 6,061 | 2,700 |
 | Known issues | 3,732 | 3,330 |
 
@@ -22,4 +22,4 @@ The changelog keeps every step and way back, and gives the rest in summary. The 
 
 "Doubt" is gone from the prose. A write is *uncertain*, and a resend is *suspected*. The code still has the word. "Stock" now means only a count.
 
-Checking the pages against the code found three faults in them. The way back from an upgrade did not say that a list makes a backup unreadable there. The upgrade's steps replaced a program that the package does not run. The wrong four warnings were called critical.
+Checking the pages against the code found three faults in them. The way back from an upgrade did not say that a list stops the restore. The upgrade's steps replaced a program that the package does not run. The wrong four warnings were called critical.

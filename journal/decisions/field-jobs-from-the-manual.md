@@ -40,6 +40,12 @@ That job is still lost, as one is if a plain `LPOP` ends `UNCERTAIN`. Saving it 
 
 The tester left five, which are fixed: [a password in an error](../bugs/error-showed-a-password.md), [three faults of imports](../bugs/import-passed-with-keys-missing.md), and [an unchecked origin](../bugs/settings-passed-unread.md).
 
+## Node-RED, and the way back
+
+Node-RED 4.1 with node-red-contrib-redis 1.4 pushed and popped through one node of `atoll up`. It got all 80 jobs when it was idle at a split, a heal and a host's crash. At 10 pushes a second, one split ended it: `redis-in` logged `UNCERTAIN` and left its loop, and `redis-out` let a `TRYAGAIN` go uncaught. That was one run. The manual now says so; nothing is fixed.
+
+Release 0.5.0 restored this release's backup of a string, a hash, a sorted set, a stream with a group, and a stock. With a list in it, its dry run passed and its restore failed.
+
 ## The package and the container
 
 The amd64 package was installed with `apt` in a fresh Debian 12 from debootstrap. `systemd-analyze verify` passed its unit. The unit's command ran as the user `atoll`, with no capabilities, joined a second node and saved a write. Installing it again kept the node and its settings. Removing and purging it left `/var/lib/atoll`, as meant. It also left the link that enables the service, if systemd was not running; that is fixed.

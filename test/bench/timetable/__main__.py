@@ -37,6 +37,7 @@ class Recording:
     def __init__(self, folder: Path, top: str) -> None:
         samples = json.loads((folder / "samples.json").read_text())
         self.zero, self.rows, self.top = samples["zero"], samples["rows"], top
+        self.names = samples["names"]
         self.roles = {pid: self.role(name) for pid, name in samples["names"].items() if name}
         self.stacks = [(self.roles[pid], at - self.zero, f) for pid, at, f in stacks(folder / "perf.data") if pid in self.roles]
 
@@ -71,6 +72,14 @@ class Recording:
                 parts[name] += 1000 * seconds / len(told)
         return [f"{used[3] + used[4]:.1f}", f"{used[7]:.1f}", ", ".join(f"{k} {v:.0f}" for k, v in sorted(parts.items()) if v >= 1)]
 
+    def keepers(self, start: float, end: float) -> list[list[str]]:
+        """Gives each keeper's milliseconds of processor and kilobytes to its disk, both a second, the busiest first."""
+        first, *_, last = self.between(start, end)
+        length = last["at"] - first["at"]
+        pids = [pid for pid in first["ran"] if pid in last["ran"] and self.roles[pid] in ("top", "keepers")]
+        used = [(last["ran"][p][0] - first["ran"][p][0], last["written"][p] - first["written"][p], self.names[p]) for p in pids]
+        return [[name, f"{1000 * ran / length:.0f}", f"{wrote / length / 1000:.0f}"] for ran, wrote, name in sorted(used, reverse=True)]
+
     def fold(self, folder: Path, name: str, start: float, end: float) -> None:
         """Writes each role's stacks in the form that flame graphs read."""
         for role in ROLES:
@@ -100,6 +109,7 @@ def main() -> None:
     table(["Up to the 90%", "Idle cores", "Stolen", "A write's parts, ms"], [[n, *recording.machine(a, b)] for n, a, b in spans])
     rows = [[name, role, *recording.uses(a, b, role)] for name, a, b in spans for role in ROLES]
     table(["Up to the 90%", "Who", "Cores", *(k.capitalize() for k in KINDS), "Waiting for a processor"], rows)
+    table(["Keeper, in calm", "Processor, ms/s", "Disk, kB/s"], recording.keepers(calm / 3, calm))
     for name, start, end in spans:
         recording.fold(folder, "-".join(name.replace(":", "").split()), start, end)
 

@@ -29,6 +29,11 @@ def schedule(pid: str) -> tuple[float, float]:
     return sum(int(r[0]) for r in rows) / 1e9, sum(int(r[1]) for r in rows) / 1e9
 
 
+def written(pid: str) -> int:
+    """Gives the bytes that a process has sent towards a disk."""
+    return int(Path(f"/proc/{pid}/io").read_text().split("\nwrite_bytes:")[1].split()[0])
+
+
 def write_parts(http: str) -> dict[str, float]:
     """Gives a node's own account of where a write's time goes."""
     parts: dict[str, float] = defaultdict(float)
@@ -39,7 +44,7 @@ def write_parts(http: str) -> dict[str, float]:
 
 
 def sample(mesh: Path, drill: int, names: dict[str, str], witness: str) -> dict[str, Any]:
-    row: dict[str, Any] = {"at": time.monotonic(), "ran": {}, "parts": {}}
+    row: dict[str, Any] = {"at": time.monotonic(), "ran": {}, "written": {}, "parts": {}}
     row["machine"] = [int(n) / os.sysconf("SC_CLK_TCK") for n in Path("/proc/stat").read_text().split()[1:9]]
     for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
@@ -48,7 +53,7 @@ def sample(mesh: Path, drill: int, names: dict[str, str], witness: str) -> dict[
                 ours = "serve" in args and "--dir" in args and flag(args, "--dir").startswith(str(mesh))
                 names[pid] = flag(args, "--id") if ours else "bench" if int(pid) == drill else ""
             if names[pid]:
-                row["ran"][pid] = schedule(pid)
+                row["ran"][pid], row["written"][pid] = schedule(pid), written(pid)
             if names[pid] == witness:
                 row["parts"] = write_parts(flag(arguments(pid), "--http"))
         except OSError:

@@ -58,7 +58,8 @@ type proposal struct {
 // An ordered is a record that changed its key.
 type ordered struct {
 	record.Entry
-	in *proposal
+	in      *proposal
+	gathers bool // it has the state after several increments, whose own records have none
 }
 
 // A lostDisk is what a disk had synced when a fault or a change of role took its data.
@@ -131,9 +132,15 @@ func (w *World) noteBatch(b record.Batch) *proposal {
 	w.batches[b.Range] = p
 	w.mustCross(len(b.Data))
 	w.checkLog(b)
+	blank := map[string]bool{}
 	for e := range b.Entries {
 		delete(w.untouched, string(e.Key))
-		if !e.State.Touches(frontier.Of(frontier.Range{Origin: e.Dot.Origin, First: e.Dot.Seq, Last: e.Dot.Seq})) {
+		if e.State.IsZero() {
+			blank[string(e.Key)] = true
+		}
+		own := e.State.Touches(frontier.Of(frontier.Range{Origin: e.Dot.Origin, First: e.Dot.Seq, Last: e.Dot.Seq}))
+		gathers := !own && blank[string(e.Key)] && e.State.Touches(frontier.Of(b.Range))
+		if !own && !gathers {
 			continue
 		}
 		list := w.records[string(e.Key)]
@@ -141,7 +148,7 @@ func (w *World) noteBatch(b record.Batch) *proposal {
 		for ; len(list) > 0 && w.now-list[0].in.at > recordLife; list = list[1:] {
 			delete(w.batches, list[0].in.Range)
 		}
-		w.records[string(e.Key)] = append(list, ordered{e, p})
+		w.records[string(e.Key)] = append(list, ordered{e, p, gathers})
 	}
 	return p
 }
@@ -149,10 +156,14 @@ func (w *World) noteBatch(b record.Batch) *proposal {
 // answers reports whether r can be the record of a saved write. Only deletes can be mistaken for each other.
 func (r ordered) answers(op record.Op, result record.Result) bool {
 	value, exists := r.State.Value(nil)
-	switch op.Kind {
-	case record.Del:
+	switch {
+	case r.gathers:
+		return op.Kind == record.Incr && slices.ContainsFunc(slices.Collect(r.in.Answers), func(a record.Answer) bool {
+			return len(a.Results) == 1 && a.Results[0].Number == result.Number
+		})
+	case op.Kind == record.Del:
 		return !exists
-	case record.Incr:
+	case op.Kind == record.Incr:
 		number, ok := record.ParseInt(value)
 		return ok && number == result.Number
 	}

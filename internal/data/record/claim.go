@@ -89,34 +89,40 @@ const (
 
 // claimed gives the shares that follow an increment of s, which has the dot w.
 func (s *Sibling) claimed(op *Op, w frontier.Dot) (shares []share) {
-	var firsts []share // one of each claim
-	for _, sh := range s.shares {
-		if op.Open == nil || sh.Author == parked || op.Open(sh.Claim) {
-			if shares = append(shares, sh); len(firsts) == 0 || firsts[len(firsts)-1].Claim != sh.Claim {
-				firsts = append(firsts, sh)
-			}
+	var wanted []NewClaim
+	if op.Claiming != nil {
+		wanted = op.Claiming.New
+	}
+	claims, amount := 0, op.amount()
+	// count adds the increment to a claim, whose shares end at an index.
+	count := func(of Claim, start wide, i int) {
+		for ; i > 0 && shares[i-1].Claim == of && (shares[i-1].origin > w.Origin || shares[i-1].origin == w.Origin && shares[i-1].first >= w.Seq); i-- {
+		}
+		if i > 0 && shares[i-1].Claim == of && shares[i-1].origin == w.Origin {
+			i--
+		} else {
+			shares = slices.Insert(shares, i, share{Claim: of, start: start, origin: w.Origin, first: w.Seq})
+		}
+		shares[i].count, shares[i].sum, claims = shares[i].count+1, shares[i].sum.plus(amount), claims+1
+	}
+	for rest, n := s.shares, 0; len(rest) > 0; rest = rest[n:] {
+		of := &rest[0]
+		for n = 1; n < len(rest) && rest[n].Claim == of.Claim; n++ {
+		}
+		if op.Open == nil || of.Author == parked || op.Open(of.Claim) {
+			shares = append(slices.Grow(shares, len(rest)), rest[:n]...)
+			count(of.Claim, of.start, len(shares))
 		}
 	}
-	for i := 0; op.Claiming != nil && i < len(op.Claiming.New); i++ {
-		c := op.Claiming.New[i]
+	for _, c := range wanted {
 		switch {
-		case c.Floor <= s.base.stamp, slices.ContainsFunc(firsts, func(sh share) bool { return sh.Author == c.Author && sh.Node == c.Node && sh.Floor >= c.Enough }):
-		case len(firsts) < maxRoutineClaims, len(firsts) < maxClaims && !c.Routine:
-			firsts = append(firsts, share{Claim: c.Claim, start: s.total()})
+		case c.Floor <= s.base.stamp, anyOf(shares, func(sh *share) bool { return sh.Author == c.Author && sh.Node == c.Node && sh.Floor >= c.Enough }):
+		case claims < maxRoutineClaims, claims < maxClaims && !c.Routine:
+			end, _ := slices.BinarySearchFunc(shares, c.Claim, func(sh share, of Claim) int { return cmp.Or(compareClaims(sh.Claim, of), -1) })
+			count(c.Claim, s.total(), end)
 		case !c.Routine:
 			op.Claiming.Full = true
 		}
-	}
-	for _, of := range firsts {
-		own := share{Claim: of.Claim, start: of.start, origin: w.Origin, first: w.Seq}
-		i, _ := slices.BinarySearchFunc(shares, own, compareShares)
-		if i > 0 && shares[i-1].Claim == own.Claim && shares[i-1].origin == own.origin {
-			i--
-		} else {
-			shares = slices.Insert(shares, i, own)
-		}
-		shares[i].count++
-		shares[i].sum = shares[i].sum.plus(op.amount())
 	}
 	return shares
 }
@@ -209,20 +215,26 @@ func (c *Coder) appendShares(b []byte, of *Sibling) []byte {
 }
 
 func (c *Coder) readShares(r *wire.Reader, into *Sibling) {
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		sh := share{Claim: Claim{readHalf(r), readWriter(r), into.Stamp - r.Int()}, start: readWide(r.Int(), r)}
+	const leastBytes = 12 // of a share
+	n, start := r.Count(), len(c.shares)
+	if n == 0 || n > r.Len()/leastBytes {
+		r.Fail()
+		return
+	}
+	c.shares = slices.Grow(c.shares, n)[:start+n]
+	into.shares = slices.Clip(c.shares[start:])
+	for i := range into.shares {
+		sh := &into.shares[i]
+		sh.Author, sh.Node, sh.Floor = readHalf(r), readWriter(r), into.Stamp-r.Int()
+		sh.start = readWide(r.Int(), r)
 		first := c.ReadDot(r)
 		if sh.origin, sh.first, sh.count = first.Origin, first.Seq, r.Uint(); sh.count == 0 {
 			sh.Author, sh.count = sh.Author|readHalf(r)<<16, r.Uint()
 		}
 		sh.sum = readWide(r.Int(), r)
-		if last := len(into.shares) - 1; sh.count == 0 || last >= 0 && compareShares(sh, into.shares[last]) <= 0 {
+		if sh.count == 0 || i > 0 && sh.Floor <= into.shares[i-1].Floor && compareShares(*sh, into.shares[i-1]) <= 0 {
 			r.Fail()
 		}
-		into.shares = append(into.shares, sh)
-	}
-	if len(into.shares) == 0 {
-		r.Fail()
 	}
 }
 

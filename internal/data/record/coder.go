@@ -39,6 +39,7 @@ type Coder struct {
 	contexts [][]frontier.Dot
 	siblings []Sibling
 	tallies  []tally
+	shares   []share
 	lives    []life
 	timers   timers
 	ties     frontier.Frontier
@@ -54,7 +55,7 @@ const (
 // Recycle lets c reuse the memory of all that it has read, which becomes invalid.
 func (c *Coder) Recycle() {
 	c.dots, c.siblings, c.tallies, c.ties = c.dots[:0], c.siblings[:0], c.tallies[:0], c.ties[:0]
-	c.contexts, c.lives, c.timers = c.contexts[:0], c.lives[:0], c.timers[:0]
+	c.contexts, c.lives, c.timers, c.shares = c.contexts[:0], c.lives[:0], c.timers[:0], c.shares[:0]
 }
 
 // A room is memory for a usual state, so that making one takes one allocation.
@@ -85,7 +86,7 @@ func (r *contextRoom) keep(a, b []frontier.Dot) *[]frontier.Dot {
 func (c *Coder) Reserve() {
 	r := new(room)
 	c.dots, c.siblings, c.tallies, c.ties = r.dots[:0], r.siblings[:0], r.tallies[:0], r.ties[:0]
-	c.contexts, c.lives, c.timers = r.context[:0], nil, nil
+	c.contexts, c.lives, c.timers, c.shares = r.context[:0], nil, nil, nil
 }
 
 var appenders = sync.Pool{New: func() any { return new(Coder) }}

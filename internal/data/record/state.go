@@ -74,6 +74,12 @@ func (s State) Within(f frontier.Frontier) bool {
 	return true
 }
 
+// LeftBy reports whether all that a key's s has left is a string's cell from one of some records.
+// Their host had seen all that this has replaced. So it can learn nothing from s, even if it lacks those writes' records.
+func (s State) LeftBy(records frontier.Frontier) bool {
+	return len(s.siblings) == 1 && records.Has(s.siblings[0].Dot) && !s.siblings[0].isOpaque()
+}
+
 func (s State) hasSeen(d frontier.Dot) bool {
 	for _, last := range s.context() {
 		if last.Origin >= d.Origin {

@@ -262,7 +262,7 @@ func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) [
 		if merging {
 			st.carried = record.Join(st.carried, q.Replica.Store().State(st.op.Key))
 		}
-		st.carries = !st.carried.Within(hostHolds)
+		st.carries = !st.carried.Within(hostHolds) && (record.IsRow(st.op.Key) || !st.carried.LeftBy(q.current.own))
 		b = st.append(b)
 	}
 	return b

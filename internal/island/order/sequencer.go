@@ -40,6 +40,7 @@ type sequencer struct {
 	fetches    fetches
 	showing    showing
 	lines      lines
+	counters   largeCounters
 
 	streamEnds   map[string]*streamEnd
 	lanesUntil   time.Duration // see laneTime
@@ -132,7 +133,7 @@ func (s *sequencer) begin(stamp int64) {
 
 // finish returns the batch since begin, unless it is empty.
 func (s *sequencer) finish() (record.Batch, bool) {
-	if s.builder.Next() == s.next {
+	if s.addOwedStates(); s.builder.Next() == s.next {
 		return record.Batch{}, false
 	}
 	s.addReceipts()
@@ -435,7 +436,9 @@ func (s *sequencer) add(key []byte, state record.State, hidden []record.Sibling)
 	if s.opened.row.hides && s.opened.row.is(key) {
 		state = s.opened.head.Abridged(state)
 	}
-	state, hidden = s.ahead.strip(dot, key, state, hidden)
+	if state, hidden = s.ahead.strip(dot, key, state, hidden); s.putsOff(key, state, hidden) {
+		state = record.State{}
+	}
 	s.builder.Add(key, state, hidden)
 }
 

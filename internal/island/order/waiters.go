@@ -19,7 +19,7 @@ const (
 	maxWaitingSteps = 1 << 16
 )
 
-// waiters has the requests that wait at the host for a key's state or a long script's turn, and those behind them in their lanes. All others pass them.
+// waiters has the requests that wait at the host for a key's state, a long script's turn or a large counter's next record, and those behind them in their lanes. All others pass them.
 type waiters struct {
 	pressed   bool      // the one that is being run has too little time left to wait for what it can do without
 	all       []*waiter // oldest first, and some that have ended
@@ -174,8 +174,23 @@ func (s *sequencer) setAside(u *bundle, steps []step) bool {
 	}
 	if lacksState || blocked {
 		s.wait(u, steps, lacksState, nil)
+		return true
 	}
-	return lacksState || blocked
+	if !s.gathers(steps) {
+		return false
+	}
+	w := s.newWaiter(u, steps)
+	w.waitsFor, s.counters.waiting = 1, append(s.counters.waiting, w)
+	s.waiters.add(w)
+	return true
+}
+
+func (s *sequencer) newWaiter(u *bundle, steps []step) *waiter {
+	wait := stateWait
+	if turn := &steps[0].op.Turn; !turn.None() { // the refusal must be back before its node gives up
+		wait = min(wait, time.Duration(turn.At+turn.Span()-s.stamp)*time.Millisecond)
+	}
+	return &waiter{ticket: u.ticket, seq: u.first, steps: slices.Clone(steps), coming: u.coming, until: s.now + wait, checkAt: s.now + min(wait, recheckEvery)}
 }
 
 // wait makes a waiter of the next request of u. If it lacks no state and follows no other, it is a long script.
@@ -188,12 +203,8 @@ func (s *sequencer) wait(u *bundle, steps []step, lacksState bool, awaited []byt
 		}
 		return
 	}
-	wait := stateWait
-	if turn := &steps[0].op.Turn; !turn.None() { // the refusal must be back before its node gives up
-		wait = min(wait, time.Duration(turn.At+turn.Span()-s.stamp)*time.Millisecond)
-	}
-	w := &waiter{ticket: u.ticket, seq: u.first, steps: slices.Clone(steps), coming: u.coming, until: s.now + wait,
-		checkAt: s.now + min(wait, recheckEvery), lacksState: lacksState, awaited: awaited}
+	w := s.newWaiter(u, steps)
+	w.lacksState, w.awaited = lacksState, awaited
 	if !lacksState || awaited != nil {
 		s.fetchAhead(w.steps)
 	}

@@ -181,8 +181,12 @@ func (d *drill) makeKeys() (err error) {
 
 func (d *drill) loadConfig() load.Config {
 	spec := d.sc.Load
-	return load.Config{Nodes: d.nodes, Keys: d.keys, Seed: d.sc.Seed,
+	cfg := load.Config{Nodes: d.nodes, Keys: d.keys, Seed: d.sc.Seed,
 		Rate: load.Rate{Writes: spec.WritesPerS, Reads: spec.ReadsPerS}, Roaming: spec.Roaming}
+	if spec.Types {
+		cfg.OtherConns = typesConns
+	}
+	return cfg
 }
 
 func (d *drill) now() time.Duration { return time.Since(d.zero) }

@@ -7,6 +7,9 @@ import (
 	"atoll/test/drill/check"
 )
 
+// typesConns allows for those clients' connections to one node.
+const typesConns = 16
+
 // startTypes starts the clients of the other data types, if the scenario asks for them.
 func (d *drill) startTypes() (stop func()) {
 	if !d.sc.Load.Types {

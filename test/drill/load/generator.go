@@ -46,6 +46,8 @@ type Config struct {
 	// GiveUp is how long a client keeps trying a write. Default 10 s: twice the
 	// promised outage, so that giving up cannot hide a broken promise.
 	GiveUp time.Duration
+	// OtherConns is how many connections the process has to each node, beside the generator's.
+	OtherConns int
 
 	// These are for a load that several generators share.
 	Home    []int         // the nodes whose clients this one plays, in order; default all
@@ -193,9 +195,9 @@ func (g *Generator) Stop() (*Log, error) {
 	return log, err
 }
 
-// connectionsPerNode shares out half of the process's file limit.
-func connectionsPerNode(nodes int) int {
-	return min(max(fileLimit()/2/nodes, 4), 64)
+// connectionsPerNode shares out half of what other clients leave of the process's file limit.
+func connectionsPerNode(nodes, others int) int {
+	return min(max((fileLimit()/nodes-others)/2, 4), 64)
 }
 
 func threadTime() time.Duration {

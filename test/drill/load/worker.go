@@ -69,7 +69,7 @@ func newWorker(g *Generator, index, count int) (*worker, error) {
 		schedule: rand.New(rand.NewPCG(g.Seed, stream)),
 		chance:   rand.New(rand.NewPCG(g.Seed, stream+1)),
 		nodes:    make([]nodeState, len(g.Nodes)),
-		maxConns: connectionsPerNode(len(g.Home)),
+		maxConns: connectionsPerNode(len(g.Home), g.OtherConns),
 		conns:    map[int]*conn{},
 		buffer:   make([]byte, 64<<10),
 		log:      Log{PromptReads: make([]Waits, g.Keys.sites)},

@@ -136,9 +136,9 @@ var queueSamples = []sampleSet{
 		LLEN K, LRANGE K 0 -1, LINDEX K 2, LPOS K far`},
 }
 
-// unsampled are the commands that cannot be in a transaction, are for stocks, or only stand for one that is sampled.
+// unsampled are the commands that cannot be in a transaction, are for stocks, read no member, or only stand for one that is sampled.
 const unsampled = `atoll.restore atoll.dismiss atoll.restoreif atoll.restoreloser atoll.replace atoll.fill atoll.replaceuntil atoll.filluntil atoll.addconflict
-	atoll.membersat atoll.outcome atoll.once atoll.stock atoll.take atoll.put atoll.fillstock atoll.shares atoll.reclaim evalsha eval_ro evalsha_ro`
+	atoll.membersat atoll.popped atoll.outcome atoll.once atoll.stock atoll.take atoll.put atoll.fillstock atoll.shares atoll.reclaim evalsha eval_ro evalsha_ro`
 
 var betweenSamples, placeholder = regexp.MustCompile(`,\s+`), regexp.MustCompile(`\b(K|D|ID)\b`)
 
@@ -302,6 +302,35 @@ func TestPushesToALargeListGoOnInAMergeAndKeepTheirOrder(t *testing.T) {
 		b.awaitMerge()
 		if got := b.contents(b.Machine("a-1"), "jobs"); !strings.HasPrefix(got, "0=first 1=x") || !strings.HasSuffix(got, "x 41=last") {
 			b.t.Errorf("the list is %.20s…%s", got, got[max(len(got)-20, 0):])
+		}
+	})
+}
+
+// Each side has 10 items from before the split. Both have popped the first, and site b has pushed 40.
+func TestAPushInAMergeCountsAllThatItsSiteHas(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.runs("a-1", "RPUSH jobs"+strings.Repeat(" old", 10))
+		b.inMidMerge(func() {
+			b.runs("a-1", "LPOP jobs")
+			b.runs("b-1", "LPOP jobs; RPUSH jobs"+strings.Repeat(" "+strings.Repeat("x", 4000), 40))
+		})
+		var lengths []int64
+		for _, o := range b.runAll("b-1", "RPUSH jobs a b; LPUSH jobs c", "LPUSH jobs d", "RPUSHX jobs e") {
+			for _, result := range o.Results {
+				lengths = append(lengths, result.Number)
+			}
+		}
+		lengths = append(lengths, b.runs("a-1", "RPUSH jobs f").Number, b.runs("b-1", "RPUSH jobs g").Number)
+		if lengths = slices.DeleteFunc(lengths, func(n int64) bool { return n == 0 }); fmt.Sprint(lengths) != "[51 52 53 54 15 56]" {
+			b.t.Errorf("in the merge the lengths are %v", lengths)
+		}
+		if got := b.runs("b-1", "EVAL return(redis.call('LPUSH',KEYS[1],'h')) 1 jobs").Old; !strings.Contains(string(got), "57") {
+			b.t.Errorf("a script's push gives %q", got)
+		}
+		b.awaitMerge()
+		if got := b.runs("b-1", "RPUSH jobs i").Number; got != 58 {
+			b.t.Errorf("after the merge the length is %d", got)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package collection
 
 import (
+	"sort"
 	"strings"
 
 	"atoll/internal/data/frontier"
@@ -44,11 +45,27 @@ func tagOf(side byte, w record.Write) string {
 
 // MadeBy reports whether the record at dot has made a place. If not, its item has been set, copied or restored since.
 func MadeBy(place string, dot frontier.Dot) bool {
+	side, maker := originOf(place)
+	return side != numberedSide && maker == dot
+}
+
+// originOf is the reverse of tagOf, but for the stamp.
+func originOf(place string) (side byte, dot frontier.Dot) {
 	if len(place) < tagBytes {
-		return false
+		return numberedSide, dot
 	}
 	tag := place[len(place)-tagBytes:]
-	return tag[0] != numberedSide && tag[1+stampDigits:] == tagOf(tag[0], record.Write{Dot: dot})[1+stampDigits:]
+	read := func(digits string) (n uint64) {
+		for i := range len(digits) {
+			digit := uint64(strings.IndexByte(placeDigits, digits[i]))
+			if tag[0] == leftSide {
+				digit = 63 - digit
+			}
+			n = n<<6 | digit
+		}
+		return n
+	}
+	return tag[0], frontier.Dot{Origin: frontier.Origin(read(tag[1+stampDigits:][:originDigits])), Seq: read(tag[tagBytes-seqDigits:])}
 }
 
 // NumberedPlace is for an item that comes from a file or from Redis. Later pushes go on either side of all those.
@@ -106,6 +123,16 @@ func stemBetween(before, after string) string {
 			after = ""
 		}
 	}
+}
+
+// PushedBy counts the items of a list that some records have pushed. No others may have pushed since the first of those.
+func (x *Index) PushedBy(records frontier.Frontier) int {
+	isNew := func(rank int, side byte) bool {
+		own, dot := originOf(x.at(rank).name)
+		return own == side && records.Has(dot)
+	}
+	left := sort.Search(x.Len(), func(rank int) bool { return !isNew(rank, leftSide) })
+	return left + x.Len() - sort.Search(x.Len(), func(rank int) bool { return isNew(rank, rightSide) })
 }
 
 // Before is the greatest name below one, or of all if that is empty. It is empty if there is none.

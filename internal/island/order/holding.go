@@ -19,15 +19,16 @@ type holding struct {
 	// members has all its rows that the listed records may have removed. It sends them once; see shown.go.
 	listed  frontier.Frontier
 	members [][]byte
+	items   uint64 // of a list, if the keeper has records that its host may lack
 }
 
 func (h *holding) append(b []byte) []byte {
-	b = h.listed.Append(h.spared.Append(h.held.Append(h.shown.Append(b))))
+	b = wire.AppendUint(h.listed.Append(h.spared.Append(h.held.Append(h.shown.Append(b)))), h.items)
 	return wire.AppendList(b, h.members, func(row, b []byte) []byte { return wire.AppendBytes(b, row) })
 }
 
 func readHolding(r *wire.Reader) *holding {
-	h := &holding{shown: frontier.Read(r), held: frontier.Read(r), spared: frontier.Read(r), listed: frontier.Read(r)}
+	h := &holding{shown: frontier.Read(r), held: frontier.Read(r), spared: frontier.Read(r), listed: frontier.Read(r), items: r.Uint()}
 	if h.members = wire.ReadList(r, (*wire.Reader).Bytes); slices.ContainsFunc(h.members, func(row []byte) bool { return !record.IsRow(row) }) {
 		r.Fail()
 	}
@@ -54,16 +55,20 @@ func (q *Requester) holdingFor(op *record.Op, shown frontier.Frontier, hostLacks
 	}
 	s, merging := q.current, hostLacks || len(q.unmerged) > 0 || len(shown) > 0
 	switch {
-	case op.Kind == record.AddEntry && merging:
+	case op.Kind == record.AddEntry && merging, op.Kind == record.Push && (hostLacks || len(shown) > 0):
 	case op.Kind != record.OnStream && !readsRows(op), record.IsRow(op.Key), !merging && s.named.Covers(q.Replica.Seen()):
 		return nil
 	}
 	key := heldKey(op)
-	named := q.Replica.Store().State(key).Past().Union(q.unmerged)
+	state := q.Replica.Store().State(key)
+	named := state.Past().Union(q.unmerged)
 	h := &holding{shown: shown, held: q.Replica.Held().Intersect(wholeLogs(named.Union(s.own)))}
 	unheld := named.Minus(h.held).Minus(s.own)
 	coming, away := q.Lacks(key, unheld)
 	h.spared = unheld.Minus(coming).Minus(away)
+	if hostLacks && state.Type() == record.TypeList {
+		h.items = uint64(q.Replica.Store().MemberCount(key, new(state.Head())))
+	}
 	if readsRows(op) && len(coming) > 0 {
 		q.listMembers(h, key, coming)
 	}

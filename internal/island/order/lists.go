@@ -1,6 +1,8 @@
 package order
 
 import (
+	"cmp"
+
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -23,29 +25,49 @@ func (s *sequencer) push(st *step) record.Result {
 		s.unmet = st.op.Delta
 		return record.Result{Status: record.OtherType}
 	}
-	if len(p.Items) == 0 {
+	isMove := len(p.Items) == 0
+	if isMove {
 		p.Items = [][]byte{found.Value}
 	}
-	list := new(collection.Index)
+	list, length := new(collection.Index), 0
 	if o.head.Exists {
 		list = s.draftOf(st.op.Key, &o.head).Index
 		// Only the length depends on the other rows. So a push waits for those of a small list, and goes on without those of a large one.
 		maybeSmall := list.Len()*(len(st.op.Key)+store.RowOverhead) <= store.SmallCollectionBytes
 		if maybeSmall && s.wholeness(st.op.Key, &o.head) == merging && s.fetch(st.op.Key, o.state, fullFetch).running() {
 			s.await(st.op.Key)
+		} else if !isMove {
+			length = s.lengthFor(st, list)
 		}
 	}
 	if s.stopped() || !s.payFor(0, workSteps, len(p.Items)) {
 		return result
 	}
 	s.lastUntil = max(s.lastUntil, len(s.results)+1) // no other write has had its rows
-	if result.Number = int64(list.Len() + len(p.Items)); p.Where == collection.Over {
+	if result.Number = int64(length + len(p.Items)); p.Where == collection.Over {
 		s.putItem(st, found.Name, p.Items[0])
 	} else {
 		s.placeItems(st, p, list, found)
 	}
 	o.event = p.Where.Event() - record.RightPushed
 	return result
+}
+
+// lengthFor is that of the open list, as the app of a push may see it. If its keeper has rows that are still on their way to
+// the host, that is the keeper's list with all that has been pushed since. The push has then come before the merge.
+func (s *sequencer) lengthFor(st *step, list *collection.Index) int {
+	key, head := st.op.Key, &s.opened.head
+	h := cmp.Or(st.holding, s.holdingOf(key)) // a script's ops have none
+	if h == nil || s.wholeness(key, head) != merging {
+		return list.Len()
+	}
+	switch coming, _ := s.lacked(key, head); {
+	case len(coming.Intersect(h.shown)) > 0: // neither has what the app has seen
+		s.veto = record.Unmerged
+	case len(coming.Intersect(h.held)) > 0:
+		return int(h.items) + list.PushedBy(s.own.Minus(h.held))
+	}
+	return list.Len()
 }
 
 // lastFound is the first member that the op before a Derived one has found, or nil.

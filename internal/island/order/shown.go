@@ -64,10 +64,10 @@ func (w *showing) listOf(to shownTo, h *holding) *memberList {
 	return list
 }
 
-// holdingOf is that of a key of the request being run.
+// holdingOf is that of a key of the request being run. A push's lists no members.
 func (s *sequencer) holdingOf(key []byte) *holding {
 	for i := range s.request {
-		if st := &s.request[i]; st.holding != nil && bytes.Equal(heldKey(&st.op), key) {
+		if st := &s.request[i]; st.holding != nil && st.op.Kind != record.Push && bytes.Equal(heldKey(&st.op), key) {
 			return st.holding
 		}
 	}

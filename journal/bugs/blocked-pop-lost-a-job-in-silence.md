@@ -9,3 +9,5 @@
 **Cost.** A busy worker can get `UNCERTAIN` at a split or a frozen host. An idle one pays a round trip for an item that came between two of its polls.
 
 **A wrong first try.** A look that saw an item went on to the command's later keys, and failed on one of another type. The comparison with Valkey caught that.
+
+**Later.** The job was still lost if the host or the worker's node failed next. It is now [kept in the log](../decisions/pops-keep-their-jobs.md). The case demands the job back after the host's restart, and `blocked-pop-outlives-its-node.py` kills the worker's node. Both failed before.

@@ -69,6 +69,6 @@ On real processes with one node dead, 232,000 jobs went through a queue in 70 s.
 
 ## Left
 
-- A blocked pop's job is lost if its answer and its host are both lost. So is that of a plain `LPOP` that ends `UNCERTAIN`.
+- The job of a plain `LPOP` that ends `UNCERTAIN` is lost. A blocked pop's [is now kept](pops-keep-their-jobs.md), which replaced the host's memory above.
 - In a merge, pops of a large list wait until the host and the app's site have its rows. With 33,000 items, 5,000 pushes on each side and 60 ms, blocked pops waited up to 1.75 s. A pop needs only one end, so it could ask for just that.
-- A list that is turned in one island and popped in another keeps that item.
+- A list that is turned in one island and popped in another keeps that item; see [what would end that](turned-lists.md).

@@ -13,6 +13,8 @@ From the drop on, every node has the same memory, disk and packets. **It is a tr
 
 One absent node cannot be excused, as it is for [a full token](../bugs/full-token-forgot-its-doubts.md). That asks whether it has a write from the past. This asks whether it may take in a second node and run one later.
 
+A later reading left the patch out again. It lacks a second refusal: a store keeps 4,096 shelves of a minute each, so one node that is off for three days would stop counts at any steady rate. Keeping only the IDs whose reply was lost does not help either. A resend's reply is not lost, and its island must still remember it.
+
 Notes on disk would move the limit about a hundredfold. The search for twins runs in memory as notes arrive, so that needs a new pass, and was not built.
 
 ## 1.4 million freed keys

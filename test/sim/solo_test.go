@@ -197,6 +197,22 @@ func (b bench) putInDoubtOnTheTruck() (*app, []record.Op) {
 	return a, put
 }
 
+func (b bench) resendInTheYard(a *app, put []record.Op) {
+	for range 3 { // the first has the roll called
+		if v := a.verdictAt("yard-1", put); v != record.Unknown {
+			b.t.Fatalf("in the split the resend gets verdict %d", v)
+		}
+	}
+	if v := a.verdictAt("yard-1", record.Once(nil, []byte("next"), []record.Op{putOp(1)})); v != record.Ran {
+		b.t.Fatalf("the next put gets verdict %d", v)
+	}
+	b.doAndSettle("{do: heal}")
+	if v := a.verdictAt("yard-1", put); v != record.Repeated {
+		b.t.Fatalf("after the heal the resend gets verdict %d", v)
+	}
+	b.awaitValues(string(stockKey), "13")
+}
+
 func TestAPutInDoubtOnATruckRunsInNoOtherIsland(t *testing.T) {
 	for _, name := range []string{"keeper", "host"} {
 		t.Run(name, func(t *testing.T) {
@@ -204,28 +220,15 @@ func TestAPutInDoubtOnATruckRunsInNoOtherIsland(t *testing.T) {
 				b.stockTheTruck()
 				b.driveOff()
 				b.Run(5 * time.Second)
-				a, put := b.putInDoubtOnTheTruck()
-				for range 3 { // the first has the roll called
-					if v := a.verdictAt("yard-1", put); v != record.Unknown {
-						b.t.Fatalf("in the split the resend gets verdict %d", v)
-					}
-				}
-				if v := a.verdictAt("yard-1", record.Once(nil, []byte("next"), []record.Op{putOp(1)})); v != record.Ran {
-					b.t.Fatalf("the next put gets verdict %d", v)
-				}
-				b.doAndSettle("{do: heal}")
-				if v := a.verdictAt("yard-1", put); v != record.Repeated {
-					b.t.Fatalf("after the heal the resend gets verdict %d", v)
-				}
-				b.awaitValues(string(stockKey), "13")
+				b.resendInTheYard(b.putInDoubtOnTheTruck())
 			})
 		})
 	}
 }
 
-// The yard last saw the truck without the flag. In the control it had that before it left.
-func TestOpenATruckThatIsMadeSoloWhileAwayHasItsPutRunTwice(t *testing.T) {
-	withControl(t, yardAndTruck, idle(), func(b bench, late bool) (bool, string) {
+// The yard last saw the truck without the flag.
+func TestAPutInDoubtOnATruckThatIsMadeSoloWhileAwayRunsInNoOtherIsland(t *testing.T) {
+	onSeeds(t, yardAndTruck, idle(), func(b bench) {
 		truck := b.Machine("truck-0")
 		restart := func(solo bool) {
 			b.Kill(truck, false)
@@ -234,14 +237,40 @@ func TestOpenATruckThatIsMadeSoloWhileAwayHasItsPutRunTwice(t *testing.T) {
 			b.Run(5 * time.Second)
 		}
 		b.stockTheTruck()
-		restart(!late)
+		restart(false)
 		b.driveOff()
 		b.Run(3 * time.Second)
 		restart(true)
-		a, put := b.putInDoubtOnTheTruck()
-		a.verdictAt("yard-1", put) // it has the roll called
-		v := a.verdictAt("yard-1", put)
+		b.resendInTheYard(b.putInDoubtOnTheTruck())
+	})
+}
+
+// Its token from IFLOST names no ID, so a new put waits too, for as long as an ID may be resent.
+func TestAPutWhoseConnectionWasLostRunsInNoOtherIsland(t *testing.T) {
+	onSeeds(t, yardAndTruck, idle(), func(b bench) {
+		b.stockTheTruck()
+		b.driveOff()
+		b.Run(5 * time.Second)
+		a, put := b.roamingApp(), record.Once(nil, []byte("id"), []record.Op{putOp(10)})
+		a.useToken("truck-0")
+		ifLost := a.token.IfLost(b.Machine("truck-0").Node.MeshTime(b.Machine("truck-0").Clock()) + 500).AttemptedAny()
+		expect := func(node string, ops []record.Op, want record.Verdict) {
+			b.t.Helper()
+			if v := a.verdictAt(node, ops); v != want {
+				b.t.Fatalf("at %s the put gets verdict %d, want %d", node, v, want)
+			}
+		}
+		expect("truck-0", put, record.Ran)
+		a.token = a.token.Join(ifLost)
+		a.useToken("yard-1")
+		next := record.Once(nil, []byte("next"), []record.Op{putOp(1)})
+		for _, ops := range [][]record.Op{put, put, next, next} {
+			expect("yard-1", ops, record.MayBeResent)
+		}
 		b.doAndSettle("{do: heal}")
-		return v != record.Unknown, "the resend has run in the yard"
+		expect("yard-1", put, record.Repeated)
+		a.verdictAt("yard-1", next) // it has the roll called
+		a.verdictAt("yard-1", next)
+		b.awaitValues(string(stockKey), "13")
 	})
 }

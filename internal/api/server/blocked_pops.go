@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"atoll/internal/api/watch"
@@ -17,10 +16,10 @@ import (
 type blockedPop struct {
 	pop
 	popper
-	waiter      collection.Waiter
-	until       time.Duration
-	host, epoch string // at its last try, if there was one
-	hasSeen     bool   // that try only looked, and there were members. One that takes must follow, even if its time is up
+	waiter  collection.Waiter
+	until   time.Duration
+	doubt   *popDoubt // of its last try, or nil
+	hasSeen bool      // that try only looked, and there were members. One that takes must follow, even if its time is up
 	// filled has the keys that may have a member for it, by the notices and by its last try.
 	filled  map[string]bool
 	restsTo time.Duration // it makes no try of its own accord before this
@@ -29,9 +28,11 @@ type blockedPop struct {
 
 // pops is a connection's part in the lines.
 type pops struct {
-	blockedPop      *blockedPop // nil unless such a pop has started
-	popID, popCalls uint64
-	isIdle          bool // its last pop ran out of time
+	blockedPop *blockedPop // nil unless such a pop has started
+	taker      taker
+	handed     uint64      // the last call that gave the client members, until a host knows that
+	popReceipt *time.Timer // tells it
+	isIdle     bool        // its last pop ran out of time
 	// The Go client waits in short turns, and keeps its place through them.
 	lastPlace  int64
 	timedOutAt time.Duration
@@ -40,19 +41,25 @@ type pops struct {
 // secondTry is how long a client relies on those ahead of it, or on notices that have stopped.
 const secondTry = time.Second
 
-// joinLine comes before each try, and tells the host who is asking.
-func (c *conn) joinLine(k *call, ops []record.Op) {
-	if !k.inLine {
+// beginPop reports whether a call is a pop that blocks.
+func (c *conn) beginPop(k *call) bool {
+	if !k.inLine && k.cmd.blocks && k.cmd.pops != nil {
 		k.inLine, c.blockedPop = true, c.newBlockedPop(k)
 	}
+	return k.inLine
+}
+
+// joinLine comes before each try, and tells the host who is asking.
+func (c *conn) joinLine(ops []record.Op) {
 	b := c.blockedPop
 	expects := len(b.filled) > 0 || b.called.Load() || b.hasSeen || !b.waiter.Again && !c.isIdle
-	b.waiter.Looks, b.hasSeen = !expects && b.form != movedItem && ops[0].Kind != record.Guard, false
+	if b.hasSeen, b.waiter.Handed = false, c.handed; b.form != movedItem {
+		b.waiter.Epoch = c.server.backend.Status().Tag
+		b.waiter.Looks = !expects && ops[0].Kind != record.Guard || b.waiter.Epoch == 0
+	}
 	if clear(b.filled); b.timeout != 0 {
 		b.waiter.For = max(b.until-c.now, time.Millisecond)
 	}
-	mesh := c.server.backend.Status()
-	b.host, b.epoch = mesh.Host, mesh.Epoch
 	ops = ops[bit(ops[0].Kind == record.Guard):]
 	for i := range b.pop.keys {
 		ops[i].Value = b.waiter.Append(ops[i].Value)
@@ -73,23 +80,30 @@ func (c *conn) newBlockedPop(k *call) *blockedPop {
 	if c.ceiling == 0 || c.timedOutAt == 0 || c.now > c.timedOutAt+secondTry {
 		c.lastPlace = 0
 	}
-	c.popID, c.popCalls, c.timedOutAt = cmp.Or(c.popID, rand.Uint64()), c.popCalls+1, 0
-	b.waiter, b.wake = collection.Waiter{ID: c.popID, Call: c.popCalls, Since: c.lastPlace}, c.sock.wake
+	if c.taker.id == 0 {
+		c.taker = c.server.takers.get()
+	}
+	c.taker.calls, c.timedOutAt = c.taker.calls+1, 0
+	b.waiter, b.wake = collection.Waiter{ID: c.taker.id, Call: c.taker.calls, Since: c.lastPlace}, c.sock.wake
 	return b
 }
 
 // noteTry takes the results of one that was saved, and the place of the key that has served it, or -1.
 func (c *conn) noteTry(p *pop, results []record.Result, served int) {
 	b := c.blockedPop
+	if b.form != movedItem {
+		c.stopReceipt()
+	}
 	if c.attempt.served = served >= 0; c.attempt.served {
 		c.server.popLines.call(&b.popper, b.popper.keys[served], results[served].Number)
 		return
 	}
 	b.waiter.Since, c.lastPlace = results[0].Number, results[0].Number
 	c.awaitMembers()
+	onlyLooked := b.waiter.Looks || b.form != movedItem && b.waiter.Epoch != c.server.backend.Status().Tag
 	for i, key := range p.keys {
 		if results[i].Existed { // its members are kept for others, who may not come
-			b.filled[string(key)], b.restsTo, b.hasSeen = true, c.now+lagRetry, b.waiter.Looks
+			b.filled[string(key)], b.restsTo, b.hasSeen = true, c.now+lagRetry, onlyLooked
 		}
 	}
 }
@@ -102,19 +116,18 @@ func (c *conn) awaitMembers() {
 	c.awaitChange(b.pop.keys, b.until, math.MaxInt64)
 }
 
-// waitOutRefusal takes back a TRYAGAIN, unless the node is alone, and an UNCERTAIN that can lose no item:
-// the try only looked, or the host that can say what it took is still in reach.
+// waitOutRefusal takes back a TRYAGAIN or an UNCERTAIN, unless the node is alone. A try that may have taken
+// members gets its UNCERTAIN after all, unless a host soon says that they are back or that there were none.
 // Most workers end at any error. The Go client can change nodes, so it gets a refusal that lasts until its time is up.
 func (c *conn) waitOutRefusal(k *call) {
 	b, reply := c.blockedPop, c.out.Buf[c.attempt.start:]
-	backend := c.server.backend
-	inDoubt := bytes.HasPrefix(reply, []byte("-UNCERTAIN")) && k.isInDoubt() && b.form != movedItem && c.ceiling == 0
-	losesNothing := inDoubt && (b.waiter.Looks || backend.Serving(c.now) && backend.Status().Epoch == b.epoch)
-	if !losesNothing && !bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || c.begun != 0 || backend.Hopeless() || !c.holdsToken() {
+	inDoubt := bytes.HasPrefix(reply, []byte("-UNCERTAIN")) && k.isInDoubt() && !k.hasID() && b.form != movedItem && c.ceiling == 0
+	if !inDoubt && !bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || c.begun != 0 || c.server.backend.Hopeless() || !c.holdsToken() {
 		return
 	}
 	if inDoubt && !b.waiter.Looks {
-		c.undoPop()
+		b.doubt = c.undoPop()
+		b.doubt.reply, b.doubt.until = string(bytes.TrimSpace(reply[1:])), c.now+2*c.server.hold // as long as an election may take
 	}
 	if c.awaitMembers(); c.ceiling != 0 {
 		c.blocking.refusal = string(bytes.TrimSpace(reply[1:]))
@@ -150,28 +163,38 @@ func (c *conn) nextPopTry() time.Duration {
 }
 
 // leaveLine follows the reply, or the end of the connection.
-func (c *conn) leaveLine(k *call) {
+func (c *conn) leaveLine(k *call, hasGone bool) {
 	b := c.blockedPop
 	c.isIdle = k.cmd == waitingCommand && c.now >= b.until
 	switch c.server.popLines.leave(&b.popper); {
 	case c.isIdle:
 		c.timedOutAt = c.now
-	case k.isInDoubt() && b.form != movedItem && !b.waiter.Looks:
+	case c.attempt.served && !hasGone:
+		if b.form != movedItem {
+			c.handOn()
+		}
+	case b.mayHaveTaken(k) && (hasGone || !k.hasID()): // a client that is there can repeat its ID
 		c.undoPop()
 	case !c.attempt.served && b.waiter.Again: // or the host would keep members for it
-		c.server.send(b.leaving(), func(order.Outcome) {})
+		c.server.send(b.errand(collection.Waiter{ID: b.waiter.ID, Call: b.waiter.Call, Errand: collection.Leave})[:1], func(order.Outcome) {})
 	}
 	c.blockedPop = nil
 }
 
-// leaving takes a client out of the host's lines.
-func (b *blockedPop) leaving() record.Op {
-	q, w := b.query, b.waiter
-	q.Keys, q.Limit, w.Leaves = [][]byte{[]byte(b.popper.keys[0].key)}, 0, true
+// errand gives an op for each of the pop's keys.
+func (b *blockedPop) errand(w collection.Waiter) (ops []record.Op) {
+	for _, key := range b.popper.keys {
+		ops = append(ops, errandOp(collection.All(key.of, []byte(key.key)), w))
+	}
+	return ops
+}
+
+func errandOp(q *collection.Query, w collection.Waiter) record.Op {
+	q.Limit = 0
 	return record.Op{Kind: record.Select, Key: q.Keys[0], Value: w.Append(q.Append(nil)), Cond: record.Derived}
 }
 
-// send runs an op of the node's own.
-func (s *Server) send(op record.Op, done func(order.Outcome)) {
-	s.backend.Write(&order.Request{Ops: []record.Op{op}, Deadline: s.backend.Now() + s.hold, Done: done})
+// send runs a request of the node's own.
+func (s *Server) send(ops []record.Op, done func(order.Outcome)) {
+	s.backend.Write(&order.Request{Ops: ops, Deadline: s.backend.Now() + s.hold, Done: done})
 }

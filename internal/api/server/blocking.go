@@ -62,7 +62,7 @@ func (k *call) blocks() bool { return k.refusal == "" && k.cmd.blocks }
 func (c *conn) replyOrBlock(k *call) bool {
 	c.attempt = attempt{blocks: k.blocks(), start: len(c.out.Buf), arrived: k.arrived}
 	defer func() { c.attempt = attempt{} }()
-	if k.cmd == waitingCommand && !c.waitIsOver(k) || !c.putBackIfGone(k) || !c.reply(k) || k.unworded {
+	if k.cmd == waitingCommand && !c.waitIsOver(k) || !c.checkPopper(k) || !c.reply(k) || k.unworded {
 		return false
 	}
 	if k.inLine && k.cmd != waitingCommand {
@@ -82,7 +82,7 @@ func (c *conn) replyOrBlock(k *call) bool {
 		return false
 	}
 	if k.inLine {
-		c.leaveLine(k)
+		c.leaveLine(k, c.sock.deaf.Load())
 	}
 	return true
 }
@@ -185,6 +185,9 @@ func (c *conn) waitIsOver(k *call) bool {
 	b := c.blocking
 	c.noteChanges()
 	k.arrived = c.now
+	if inDoubt, tells := c.awaitsDoubt(); inDoubt {
+		return tells
+	}
 	if refusal := c.refusalAsKnown(&call{cmd: b.cmd, args: k.args}); refusal != "" {
 		b.refusal = refusal
 		return true

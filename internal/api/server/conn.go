@@ -87,6 +87,7 @@ func (c *conn) serve() {
 	defer c.sock.close()
 	defer c.account(0)
 	defer c.stopListening()
+	defer func() { c.server.takers.put(c.taker) }()
 	defer c.stopBlocking()
 	defer func() {
 		c.giveUpPlaces()

@@ -170,7 +170,7 @@ func (s *Server) adopt(ops []record.Op, log *slog.Logger) {
 	s.backend.Write(&order.Request{Ops: slices.Clone(ops), Deadline: s.backend.Now() + s.hold, Done: func(o order.Outcome) {
 		if o.Reason.Final() {
 			log.Warn(unlisted, "reason", o.Reason.String())
-		} else if o.Fate != order.Saved || awaitsID(ops, o.Results) {
+		} else if o.Fate != order.Saved {
 			s.adoptLater(ops, log)
 		}
 	}})

@@ -94,6 +94,8 @@ func (c *conn) answerOnce(k *call, ops []record.Op, results []record.Result) {
 		c.fail(k, "ERR "+string(results[0].Old))
 	case record.TooSoon:
 		c.fail(k, "TRYAGAIN the host has yet to hear which IDs are in doubt, or a new node has just joined")
+	case record.MayBeResent:
+		c.fail(k, "TRYAGAIN this session lost a connection, and another island may have run this put: if it is new, send it with no token")
 	case record.TooMany:
 		c.fail(k, "TRYAGAIN the island can remember "+phrase.NoMoreIDs+" until older ones expire")
 	default:

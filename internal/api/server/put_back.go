@@ -1,28 +1,67 @@
 package server
 
 import (
-	"bytes"
-	"fmt"
+	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 )
 
-// What a blocked pop has taken goes back to its place, if its client cannot get it. A move needs none of this, since its item is in a list.
+// The mesh keeps what a blocked pop has taken until this node says that its client has it, or has it put back; see collection.Taking.
+// A move needs none of this, since its item is in a list. See journal/decisions/pops-keep-their-jobs.md.
 
-const takeBackFor = time.Minute
+const (
+	// A question that a host cannot settle is put again after twice as long each time, and soon again in each new epoch.
+	firstPause, longestPause = 100 * time.Millisecond, 10 * time.Minute
+	// rollAnswers leave a host time to ask its island how the pop's epoch ended.
+	rollAnswers = 3
+)
 
-// putBackIfGone comes before a try is answered, and reports whether it may be. A client that has closed meanwhile gets nothing.
-func (c *conn) putBackIfGone(k *call) (settled bool) {
-	if !k.inLine {
-		return true
+// A taker names a connection's pops to the hosts.
+type taker struct{ id, calls uint64 }
+
+// takers has those of connections that have ended. They are used again, since each leaves a note on every keeper.
+type takers struct {
+	mu    sync.Mutex
+	spare []taker
+}
+
+func (t *takers) get() taker {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.spare) == 0 {
+		return taker{id: rand.Uint64()}
 	}
-	key, members := c.blockedPop.takenBy(k)
-	if len(members) == 0 || !c.mayHaveLeft(k.flight) {
+	last := t.spare[len(t.spare)-1]
+	t.spare = t.spare[:len(t.spare)-1]
+	return last
+}
+
+func (t *takers) put(spare taker) {
+	if spare.id != 0 {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.spare = append(t.spare, spare)
+	}
+}
+
+// A popDoubt is of a try that may have taken members. Its client makes no other meanwhile.
+type popDoubt struct {
+	reply          string // its UNCERTAIN
+	until          time.Duration
+	settled, lasts atomic.Bool
+}
+
+// checkPopper comes before a try is answered, and reports whether it may be. A client that has closed meanwhile gets nothing.
+func (c *conn) checkPopper(k *call) (settled bool) {
+	if !k.inLine || !c.blockedPop.hasTaken(k) || !c.mayHaveLeft(k.flight) {
 		return true
 	}
 	stays, sure := c.stays(k.flight, false)
@@ -32,94 +71,120 @@ func (c *conn) putBackIfGone(k *call) (settled bool) {
 	}
 	if !stays || !sure {
 		c.sock.deaf.Store(true)
-		c.server.putBack(c.blockedPop.query.Type, key, members)
 	}
 	return true
 }
 
-// takenBy is what a try has removed, if that has landed.
-func (p *pop) takenBy(k *call) (key []byte, members []collection.Member) {
+// hasTaken reports whether a try has landed with members that are in no list now.
+func (b *blockedPop) hasTaken(k *call) bool {
 	f := k.flight
-	if f == nil || !f.landed.Load() || f.outcome.Fate != order.Saved || p.form == movedItem || f.reordered {
-		return nil, nil
-	}
-	at, members := p.taken(f.outcome.Results[k.first+bit(k.hasID()) : k.end])
-	return p.keys[max(at, 0)], members
+	return f != nil && f.landed.Load() && f.outcome.Fate == order.Saved && b.form != movedItem && (f.reordered ||
+		slices.ContainsFunc(f.outcome.Results[k.first+bit(k.hasID()):k.end], func(r record.Result) bool { return r.Status == record.Applied }))
+}
+
+// mayHaveTaken is that, or a doubt of it.
+func (b *blockedPop) mayHaveTaken(k *call) bool {
+	return k.isInDoubt() && b.form != movedItem && !b.waiter.Looks || b.hasTaken(k)
 }
 
 func (k *call) hasID() bool { return k.flight.request.Ops[k.first].Kind == record.Guard }
 
-// isInDoubt reports whether a write may take effect, with no answer that its client could ask for again.
 func (k *call) isInDoubt() bool {
 	f := k.flight
-	return f != nil && f.started && !k.hasID() && (f.givenUp || !f.landed.Load() || f.outcome.Fate == order.Uncertain)
+	return f != nil && f.started && (f.givenUp || !f.landed.Load() || f.outcome.Fate == order.Uncertain)
 }
 
-func (s *Server) putBack(t record.Type, key []byte, members []collection.Member) {
-	key = bytes.Clone(key)
-	var ops []record.Op
-	for _, m := range members {
-		ops = append(ops, onRow(fillOp([]byte(m.Name), bytes.Clone(m.RowValue(t))), t, key))
-	}
-	for some := range record.InRequests(ops) {
-		// Without an ID, a repeat would bring back an item that another client has popped since.
-		id := fmt.Appendf(nil, "put-back-%x", rand.Uint64())
-		s.adopt(record.Once(nil, id, slices.Insert(some, 0, record.OpenOp(t, key, len(some)))), s.cfg.Log.With("keys", []string{excerpt(key)}))
-	}
-}
-
-// awaitsID reports whether ops are under an ID that has yet to run.
-func awaitsID(ops []record.Op, results []record.Result) bool {
-	return ops[0].Kind == record.Guard && !slices.Contains([]record.Verdict{record.Ran, record.Repeated, record.Unanswered}, results[0].Verdict())
-}
-
-// undoPop is for a try in doubt. Later ones have another ID, so that the host keeps what that one was given.
-func (c *conn) undoPop() {
+// handOn follows a reply with members. The connection's next try tells the host so, unless that is long in coming.
+func (c *conn) handOn() {
+	c.stopReceipt()
 	b := c.blockedPop
-	go c.server.takeBack(b.leaving(), b.query.Type, b.host)
-	c.popID = rand.Uint64()
-	b.waiter.ID = c.popID
+	receipt := b.errand(collection.Waiter{ID: b.waiter.ID, Handed: b.waiter.Call, Errand: collection.Leave})[:1]
+	c.handed, c.popReceipt = b.waiter.Call, time.AfterFunc(secondTry, func() { c.server.settle(receipt, new(popDoubt), func() {}) })
 }
 
-// takeBack asks what a pop in doubt has taken, until that can no longer be on its way, and again under each new host.
-// The one that knows may be in another island, so it goes on until the mesh has been whole for a while.
-func (s *Server) takeBack(question record.Op, t record.Type, host string) {
-	began, answeredIn := s.backend.Now(), ""
-	for wholeSince := began; !s.poller.closed.Load(); time.Sleep(secondTry) {
-		now, mesh := s.backend.Now(), s.backend.Status()
-		if mesh.Absent > 0 {
-			wholeSince = now
-		}
-		if now > wholeSince+takeBackFor || now > began+order.ServedKept*time.Millisecond {
-			if host != "" {
-				s.cfg.Log.Warn("a blocked pop may have taken an item that no client got, and its host is gone", "key", excerpt(question.Key), "host", host)
-			}
-			return
-		} else if mesh.Epoch == answeredIn {
-			continue
-		}
-		done := make(chan order.Outcome, 1)
-		s.send(question, func(o order.Outcome) { done <- o })
-		if o := <-done; o.Fate != order.Saved {
-			continue
-		} else if found := foundIn(o.Results[0]); len(found.Members) > 0 {
-			s.putBack(t, found.Next, found.Members)
-			return
-		} else if now > began+s.backstop {
-			if answeredIn = o.Epoch; o.Host == host {
-				host = ""
-			}
-		}
+func (c *conn) stopReceipt() {
+	if c.handed != 0 {
+		c.popReceipt.Stop()
+		c.handed = 0
 	}
+}
+
+// undoPop has all that the last try may have taken put back. Later ones have another ID, so that the mesh keeps that one's note.
+func (c *conn) undoPop() *popDoubt {
+	b, doubt := c.blockedPop, new(popDoubt)
+	w := b.waiter
+	w.Errand = collection.GiveBack
+	go c.server.settle(b.errand(w), doubt, c.sock.wake)
+	c.taker, c.handed = c.server.takers.get(), 0
+	c.taker.calls++
+	b.waiter.ID, b.waiter.Call, b.waiter.Handed = c.taker.id, c.taker.calls, 0
+	return doubt
+}
+
+// settle repeats an errand until a host has done it. The one that can may be in another island.
+func (s *Server) settle(errand []record.Op, doubt *popDoubt, wake func()) {
+	var epoch uint64
+	var pause, dueAt time.Duration
+	answers, outcome := 0, make(chan order.Outcome, 1)
+	for end := s.backend.Now() + collection.TakingKept; !s.poller.closed.Load() && s.backend.Now() < end; time.Sleep(min(pause, secondTry)) {
+		mesh := s.backend.Status()
+		if mesh.Tag != epoch {
+			epoch, pause, dueAt = mesh.Tag, 0, 0
+		}
+		if s.backend.Now() < dueAt {
+			continue
+		}
+		s.send(slices.Clone(errand), func(o order.Outcome) { outcome <- o })
+		o := <-outcome
+		if slices.ContainsFunc(o.Results, func(r record.Result) bool { return o.Fate == order.Saved && r.Status == record.Applied }) {
+			doubt.settled.Store(true)
+			wake()
+			return
+		}
+		if answers += bit(o.Fate == order.Saved); answers == rollAnswers {
+			doubt.lasts.Store(true)
+			wake()
+		}
+		if pause = min(cmp.Or(2*pause, firstPause), longestPause); o.Fate != order.Saved || mesh.Merging {
+			pause = min(pause, secondTry/2)
+		}
+		dueAt = s.backend.Now() + pause
+	}
+}
+
+// awaitsDoubt reports whether a waiting pop is still in doubt. If so, it says whether its client must now be told.
+func (c *conn) awaitsDoubt() (inDoubt, tells bool) {
+	b := c.blockedPop
+	switch {
+	case b == nil || b.doubt == nil:
+		return false, false
+	case b.doubt.settled.Load():
+		b.doubt, b.hasSeen = nil, true // its members may be back
+		return false, false
+	case b.doubt.lasts.Load() || c.now >= b.doubt.until || c.hungUp || c.stopping.Load():
+		c.blocking.refusal = b.doubt.reply
+		return true, true
+	}
+	c.wakeBy(b.doubt.until)
+	return true, false
 }
 
 // abandonPop is for a connection that ends before its pop is answered.
 func (c *conn) abandonPop() {
-	b, k := c.blockedPop, &c.queue[slices.IndexFunc(c.queue, func(k call) bool { return k.inLine })]
-	if k.flight != nil && !k.flight.landed.Load() {
-		k.flight.givenUp = true // it may land at any moment, and must be put back only once
-	} else if key, members := b.takenBy(k); len(members) > 0 {
-		c.server.putBack(b.query.Type, key, members)
-	}
-	c.leaveLine(k)
+	c.leaveLine(&c.queue[slices.IndexFunc(c.queue, func(k call) bool { return k.inLine })], true)
 }
+
+func takenOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	return append(ops, errandOp(collection.All(record.TypeList, args[1]), collection.Waiter{Errand: collection.ListTaken})), ""
+}
+
+var takenList = &wording{'*', func(c *conn, results []record.Result) {
+	taken := foundIn(results[0]).Members
+	c.out.Array(len(taken))
+	for _, m := range taken {
+		c.out.Array(3)
+		c.out.Text(c.server.backend.WriterName(record.Writer(wire.NewReader([]byte(m.Name)).Uint())))
+		c.out.Int(c.server.backend.TimeOf(int64(m.Score)))
+		c.out.Bulk(m.Value)
+	}
+}}

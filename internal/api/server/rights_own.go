@@ -19,7 +19,7 @@ var (
 
 // standsFor has a row for every command of Atoll's own. It is nil if the command's own right is enough to start it.
 var standsFor = map[string]func(args [][]byte) []string{
-	"atoll.watch": like("get"), "atoll.shares": like("get"), "atoll.carryout": like(readers[:]...), "atoll.carryin": like(writers[:]...),
+	"atoll.watch": like("get"), "atoll.shares": like("get"), "atoll.popped": like("lrange", "zrange"), "atoll.carryout": like(readers[:]...), "atoll.carryin": like(writers[:]...),
 	"atoll.membersat": byNamedType(readers), "atoll.load": byNamedType(writers),
 
 	"atoll.replace": like("set"), "atoll.fill": like("set"), "atoll.fillstock": like("set"),

@@ -131,6 +131,7 @@ type Server struct {
 	subscribed     atomic.Int64            // bytes of all subscriptions
 	classes        atomic.Pointer[classes] // nil until set
 	admission      admission
+	takers         takers
 	popLines       popLines
 	floors         comingFloors
 	// heldForFloors has, by key and session, the top of a write that has waited for its token's floor.

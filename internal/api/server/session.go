@@ -199,7 +199,7 @@ func (c *conn) dropSettled(t session.Token, meshTime int64) session.Token {
 func (c *conn) tokenIfLost(mesh uint32) {
 	c.taken.ID, c.ceiling = c.sessionID(), c.server.ceilingAt(c.now)
 	c.taken.Seal = c.sealed(session.Token{Floor: c.ceiling, Seal: c.taken.Seal}).Seal // an old client keeps only the ordinary token's
-	c.out.Bulk(c.sealed(c.taken.IfLost(c.ceiling)).WithWait(c.waitFor(c.taken.Floor)).Text(mesh))
+	c.out.Bulk(c.sealed(c.taken.IfLost(c.ceiling).AttemptedAny()).WithWait(c.waitFor(c.taken.Floor)).Text(mesh))
 }
 
 // Ceiling is the greatest stamp of a write that has come by now, unless its floor is higher.

@@ -61,6 +61,7 @@ func (c *conn) start(k *call) bool {
 	case c.awaitsToken() || c.awaitsRead(ops) || c.awaitsFloor(k, ops) || c.awaitsUsers(k):
 		return false
 	case k.refusal != "":
+		c.beginPop(k) // so that it waits out a floor
 	case c.now >= deadline:
 		k.refusal = "TRYAGAIN the write ran out of time behind earlier commands"
 	case c.unread() > c.share(maxUnreadBytes) && c.clogged():
@@ -69,8 +70,8 @@ func (c *conn) start(k *call) bool {
 		k.refusal = "TRYAGAIN this node has too many writes in flight"
 	default:
 		if k.refusal = c.bindScripts(k, ops); k.refusal == "" {
-			if c.fromUnix(ops); k.cmd.blocks && k.cmd.pops != nil {
-				c.joinLine(k, ops)
+			if c.fromUnix(ops); c.beginPop(k) {
+				c.joinLine(ops)
 			}
 			k.user = c.user
 			c.board(k, ops)

@@ -12,7 +12,7 @@ import (
 // in a token. A command that they lack is safe, and the server's tests check each name against its table.
 var (
 	onlyFirst = strings.Fields(`set atoll.setif atoll.delif atoll.restore atoll.dismiss atoll.restoreif atoll.restoreloser atoll.addconflict
-		setex psetex getex expire pexpire expireat pexpireat persist setnx getset getdel delifeq append setrange atoll.fillstock atoll.shares atoll.reclaim
+		setex psetex getex expire pexpire expireat pexpireat persist setnx getset getdel delifeq append setrange atoll.fillstock atoll.shares atoll.popped atoll.reclaim
 		hset hmset hsetnx hdel hgetdel hincrby hincrbyfloat sadd srem spop zadd zincrby zrem zremrangebyrank zremrangebyscore zremrangebylex
 		zpopmin zpopmax zunionstore zinterstore zdiffstore geoadd atoll.load xadd xdel xtrim xack xclaim xautoclaim
 		lpush rpush lpushx rpushx lpop rpop linsert lset lrem ltrim`)

@@ -84,16 +84,28 @@ type Waiter struct {
 	Since int64         // its place in the line, where the lower comes first. It is 0 until a host has given it one
 	For   time.Duration // it gives up after this, or never for 0
 	Again bool          // it has had to wait. So a key of another type counts as empty
-	// Leaves says that this is no try. Its answer has any members that the call was given, and their key in Next.
-	Leaves bool
-	// Looks says that this try takes nothing, so that no item is lost with its answer.
-	Looks bool
+	Looks bool          // this try takes nothing, so that a lost answer leaves no doubt
+
+	Epoch  uint64 // the tag of the only one in which it may take members. It is 0 for a move, which needs no Taking
+	Handed uint64 // an earlier call whose members have gone to the client, or 0
+	Errand Errand
 }
+
+// An Errand is what a Waiter wants of the host.
+type Errand uint8
+
+// The errands.
+const (
+	Try       Errand = iota
+	Leave            // the lines
+	GiveBack         // leave, and put back what this call has taken. Its result is Applied once that is settled
+	ListTaken        // list the key's open takings
+)
 
 // Append appends the encoding of w.
 func (w Waiter) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendFixed(b, w.ID), w.Call), w.Since), w.For.Milliseconds())
-	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, w.Again), w.Leaves), w.Looks)
+	return append(wire.AppendUint(wire.AppendFixed(wire.AppendBool(wire.AppendBool(b, w.Again), w.Looks), w.Epoch), w.Handed), byte(w.Errand))
 }
 
 // ReadWaiter gives nil at the end of r.
@@ -101,5 +113,5 @@ func ReadWaiter(r *wire.Reader) *Waiter {
 	if r.Len() == 0 {
 		return nil
 	}
-	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool(), r.Bool()}
+	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool(), r.Fixed(), r.Uint(), Errand(r.Byte())}
 }

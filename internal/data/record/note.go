@@ -57,6 +57,7 @@ const (
 	OfTrace     Topic = 't' // what a node has shown beside a key's state; never in a record
 	OfAbsences  Topic = 'a' // the mesh's Absences
 	OfOverdue   Topic = 'o' // which IDs are past their window; only in a parcel or a checkpoint
+	OfTaking    Topic = 'p' // what a connection's last blocked pop has taken
 	OfDropped   Topic = 'd' // which notes and receipts a store no longer has
 )
 
@@ -104,11 +105,14 @@ type Fact byte
 
 // The facts.
 const (
-	Done   Fact = iota + 1 // the command ran
-	Doubt                  // an attempt ended uncertain, so it may have run elsewhere
-	Asked                  // its outcome was asked for
-	Fenced                 // no host that knows this runs it
-	Closed                 // and no other host has run it
+	Done    Fact = iota + 1 // the command ran
+	Doubt                   // an attempt ended uncertain, so it may have run elsewhere
+	Asked                   // its outcome was asked for
+	Fenced                  // no host that knows this runs it
+	Closed                  // and no other host has run it
+	Resent                  // a repeat has had the members that the pop of this Time took
+	Undone                  // they have gone back instead, so the ID may run again
+	Suspect                 // it is that of a put, whose session may have sent it before
 )
 
 // Done is encoded with these bits if Counts follow.
@@ -229,6 +233,7 @@ const (
 	StoreFull                       // it would make a full store larger; the Result's Old says why
 	Unanswered                      // it has run, but was put before a rival once its client had gone, and so has no results
 	StillWaiting                    // it is a pop that blocks, and has found nothing. So its ID is free for the next try
+	MayBeResent                     // it is a put that has not run, since its session may have sent it to another island
 )
 
 // RanBefore reports whether a Guard has found its command saved.

@@ -6,7 +6,8 @@ type Summary struct {
 	Node, Site, Role string
 	// Host, Standby and Epoch are "" unless the node has confirmed an open epoch.
 	Host, Standby, Epoch string
-	Members, Absent      int // the known nodes in its island, and outside it
+	Tag                  uint64 // of the last epoch that it has followed, or 0
+	Members, Absent      int    // the known nodes in its island, and outside it
 	// Detours counts each start and each end of serving through another in spite of a whole copy, so it is odd during one.
 	Detours       int
 	Unshared      uint64 // writes that it saved alone, and that no other node is known to have

@@ -39,10 +39,14 @@ func (s *sequencer) claim(st *step) {
 }
 
 // mayBeUndone reports whether one of the session's writes in doubt, whose key its token has dropped, could undo a request.
-// A write is saved on two disks, so one node that is away has none to itself, unless it is solo.
+// A write is saved on two disks, so one node that is away has none to itself, unless it is solo. One that the session has left may be by now.
 func (s *sequencer) mayBeUndone(steps []step) bool {
 	floor := s.turns.turn.Overwrites.Unnamed()
-	if floor == 0 || s.Roll.Missing() < 2 && !s.Roll.SoloMissing() {
+	if floor == 0 {
+		return false
+	}
+	isAway := func(node record.Writer) bool { return !s.Roll.Here(node) }
+	if missing := s.Roll.Missing(); missing == 0 || missing == 1 && !s.Roll.SoloMissing() && !s.hasLeft(isAway) {
 		return false
 	}
 	needsPin := func(st step) bool { // a new value outranks any write by its stamp

@@ -26,8 +26,7 @@ type lines struct {
 	bytes int
 	last  int64 // the latest place
 
-	latest   *serving // of a request that may yet be taken back
-	unserved bool     // the last pop that took its turn
+	unserved bool // the last pop that took its turn
 }
 
 type lineKey struct {
@@ -52,15 +51,11 @@ func (a *inLine) compare(b *inLine) int {
 // the members that are left for later clients, or else the place in which its client waits.
 func (s *sequencer) takeTurn(q *collection.Query, w *collection.Waiter, found *collection.Found) int64 {
 	l, key := &s.lines, lineKey{q.Type, string(q.Keys[0])}
-	if l.latest = nil; w.Leaves {
-		*found = s.servedTo(w, q.Type)
-	} else if found.Status == collection.WrongType && w.Again {
+	if found.Status == collection.WrongType && w.Again {
 		*found = collection.Found{}
 	}
-	if w.Leaves || found.Status != collection.OK {
-		if own := l.byID[w.ID]; own != nil && own.call <= w.Call {
-			l.leave(w.ID)
-		}
+	if found.Status != collection.OK {
+		l.leaveCall(w)
 		return 0
 	}
 	if w.Since == 0 { // by the mesh clock, so that places hold under the next host
@@ -79,7 +74,6 @@ func (s *sequencer) takeTurn(q *collection.Query, w *collection.Waiter, found *c
 		return own.since
 	}
 	l.leave(w.ID)
-	l.latest = &serving{id: w.ID, call: w.Call, ticket: s.ticket, seq: s.seq, found: collection.Found{Members: found.Members, Next: []byte(key.key)}}
 	return left - found.Count
 }
 
@@ -134,6 +128,13 @@ func (l *lines) join(now time.Duration, key lineKey, w *collection.Waiter, count
 		l.bytes += bytesInLine + len(key.key)
 	}
 	return own
+}
+
+// leaveCall spares a later call of the same connection.
+func (l *lines) leaveCall(w *collection.Waiter) {
+	if own := l.byID[w.ID]; own != nil && own.call <= w.Call {
+		l.leave(w.ID)
+	}
 }
 
 func (l *lines) leave(id uint64) {

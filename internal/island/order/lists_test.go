@@ -1,11 +1,11 @@
 package order
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +40,10 @@ func valuesOf(found *collection.Found) (items []string) {
 		items = append(items, string(m.Value))
 	}
 	return items
+}
+
+func itemsIn(result record.Result) []string {
+	return valuesOf(cmp.Or(collection.ReadFound(wire.NewReader(result.Old)), new(collection.Found)))
 }
 
 func (s *site) items() []string {
@@ -265,7 +269,7 @@ func (s *site) try(w *collection.Waiter, count int64) string {
 	op := popOf(false, count)
 	op.Value = w.Append(op.Value)
 	s.do(op)
-	items := valuesOf(collection.ReadFound(wire.NewReader(s.results[0].Old)))
+	items := itemsIn(s.results[0])
 	if len(items) == 0 {
 		w.Since, w.Again = s.results[0].Number, true
 	}
@@ -321,7 +325,7 @@ func TestBlockedClientsAreServedInTurn(t *testing.T) {
 	expect(3, 1, "[a]")
 
 	begin(2, "a") // one that has left or timed out costs none
-	clients[0].Leaves = true
+	clients[0].Errand = collection.Leave
 	expect(0, 0, "[]")
 	s.now += time.Minute
 	expect(2, 1, "[a]")
@@ -341,36 +345,6 @@ func TestBlockedClientsAreServedInTurn(t *testing.T) {
 	expect(0, 1, "[b]")
 }
 
-func TestAHostRemembersWhatAConnectionsLastPopWasGiven(t *testing.T) {
-	s := newSite(1, new(int64(1e12)))
-	s.Served = new(Served)
-	s.do(pushOf(collection.Right, "a", "b", "c", "d"))
-	other := newSite(2, s.stamp)
-	other.merge(s)
-	other.do(popOf(false, 2))
-	s.try(&collection.Waiter{ID: 1, Call: 1}, 1)
-	s.try(&collection.Waiter{ID: 1, Call: 2}, 2)
-	refused := popOf(false, 1)
-	refused.Value = collection.Waiter{ID: 2, Call: 1}.Append(refused.Value)
-	s.do(refused, pushOf(collection.Right, slices.Repeat([]string{strings.Repeat("x", 60000)}, 100)...))
-	old := s
-	s = newSite(3, s.stamp) // the next epoch, after a merge
-	s.store, s.held, s.Served, s.Held = old.store, old.held, old.Served, func() frontier.Frontier { return s.held }
-	s.merge(other)
-	s.inherited = s.held
-	for w, want := range map[collection.Waiter]string{{ID: 1, Call: 2}: "[c]", {ID: 1, Call: 3}: "[]", {ID: 2, Call: 1}: "[]"} {
-		q := collection.All(record.TypeList, mergedKey)
-		w.Leaves, q.Limit = true, 0
-		s.do(record.Op{Kind: record.Select, Key: mergedKey, Value: w.Append(q.Append(nil))})
-		if got := fmt.Sprint(valuesOf(collection.ReadFound(wire.NewReader(s.results[0].Old)))); got != want {
-			t.Errorf("%+v was given %s, want %s", w, got, want)
-		}
-	}
-	if got := fmt.Sprint(s.items()); got != "[d]" {
-		t.Errorf("the list has %.40s", got)
-	}
-}
-
 // BenchmarkQueue times a host's whole work on a push and a pop, each in a batch of its own.
 func BenchmarkQueue(b *testing.B) {
 	for _, length := range []int{0, 10, 1000, 1_000_000} {
@@ -384,6 +358,25 @@ func BenchmarkQueue(b *testing.B) {
 				s.do(push)
 				s.do(pop)
 			}
+		})
+	}
+}
+
+// BenchmarkBlockedPop is that for a pop that blocks, with and without the note of what it takes.
+func BenchmarkBlockedPop(b *testing.B) {
+	for tag, name := range []string{"bare", "noted"} {
+		b.Run(name, func(b *testing.B) {
+			s, job := newSite(1, new(int64(1e12))), fmt.Sprintf("%100d", 0)
+			s.do(pushOf(collection.Right, slices.Repeat([]string{job}, 10)...))
+			push, pop, w, bytes := pushOf(collection.Right, job), popOf(false, 1), collection.Waiter{ID: 1, Epoch: uint64(tag)}, 0
+			query := slices.Clip(pop.Value)
+			s.tag = 1
+			for b.ReportAllocs(); b.Loop(); {
+				w.Call++
+				pop.Value = w.Append(query)
+				bytes += len(s.do(push).Data) + len(s.do(pop).Data)
+			}
+			b.ReportMetric(float64(bytes)/float64(w.Call), "logged-B/op")
 		})
 	}
 }

@@ -25,6 +25,8 @@ type Roll interface {
 	Absent(dot frontier.Dot) int
 	// SoloAbsent reports whether one of those may go on alone.
 	SoloAbsent(dot frontier.Dot) bool
+	// IsAbsent reports whether a node is one of those.
+	IsAbsent(node record.Writer, dot frontier.Dot) bool
 	// Holds reports whether the host has all that the record at dot came with.
 	Holds(dot frontier.Dot) bool
 	// Missing counts the known nodes that are out of the island.
@@ -83,9 +85,9 @@ func verdict(v record.Verdict) record.Result { return record.Result{Number: int6
 // guard runs the steps of an ID's first attempt, and answers for its later ones.
 // With no steps, it only takes note of doubts. It reports false if they or their results are too large.
 func (s *sequencer) guard(g *step, steps []step) (fits bool) {
-	notes := s.learn(g.op)
-	if len(notes) == 0 {
-		notes = s.doubtPut(g.op.Key, steps)
+	notes, undoneAt := withoutUndone(s.learn(g.op))
+	if hasPut(steps) {
+		notes = s.doubtPut(g.op.Key, notes)
 	}
 	at := len(s.results)
 	s.results = append(s.results, record.Result{})
@@ -98,6 +100,9 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		v = record.OtherCommand
 	} else if v = record.Unanswered; len(done.Results) == len(steps) {
 		v, s.results = record.Repeated, append(s.results, done.Results...)
+		if len(steps) > 0 && steps[0].op.Kind == record.Remove && !hasFact(notes, record.Resent, done.Time) {
+			s.note(g.op.Key, record.Note{Fact: record.Resent, Time: done.Time})
+		}
 	}
 	if s.results[at] = verdict(v); v == record.Ran && s.lacksRoom(steps) {
 		v, s.results[at] = record.StoreFull, record.Result{Number: int64(record.StoreFull), Old: []byte(s.NoRoom)}
@@ -112,9 +117,9 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	for i := range steps {
 		switch st := &steps[i]; v {
 		case record.Ran:
-			s.counting = counting
+			s.counting, s.runningID = counting, g.op.Key
 			s.tellCounting(st)
-			s.counting = nil
+			s.counting, s.runningID = nil, nil
 			s.closeBefore(steps[i+1:])
 		case record.Repeated: // so that the app's node holds the write behind the answer
 			s.add(st.op.Key, s.state(st).Clone(), nil)
@@ -131,7 +136,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	if s.lines.unserved {
 		s.results[at] = verdict(record.StillWaiting)
 	}
-	if done, ran := record.DoneBy(g.op, s.results[at:], s.stamp); ran && v == record.Ran {
+	if done, ran := record.DoneBy(g.op, s.results[at:], max(s.stamp, undoneAt+1)); ran && v == record.Ran {
 		counting.Into(&done, s.builder.Next().Seq)
 		if (len(steps) > 1 || steps[0].op.Kind >= record.Select) && !done.Fits() {
 			return false
@@ -142,6 +147,34 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		s.add(g.op.Key, record.State{}, nil)
 	}
 	return true
+}
+
+func hasFact(notes []record.Note, fact record.Fact, time int64) bool {
+	return slices.ContainsFunc(notes, func(n record.Note) bool { return n.Fact == fact && n.Time == time })
+}
+
+// undoID comes before the members of a pop under an ID go back. It reports false if a repeat has had them, or may have before the ID expired.
+func (s *sequencer) undoID(key []byte) bool {
+	if len(key) == 0 {
+		return true
+	}
+	notes, _ := withoutUndone(s.notes(key))
+	done := record.First(notes, record.Done)
+	if done == nil || hasFact(notes, record.Resent, done.Time) {
+		return false
+	}
+	s.note(key, record.Note{Fact: record.Undone, Time: done.Time})
+	return true
+}
+
+// withoutUndone leaves out the runs of a pop whose members have gone back, and gives the time of the last.
+func withoutUndone(notes []record.Note) (_ []record.Note, last int64) {
+	for _, n := range notes {
+		if n.Fact == record.Undone {
+			last = max(last, n.Time)
+		}
+	}
+	return slices.DeleteFunc(notes, func(n record.Note) bool { return n.Fact == record.Done && last != 0 && n.Time <= last }), last
 }
 
 // tellCounting is tell, and notes what a step under an ID has added to a counter or a stock.
@@ -212,19 +245,6 @@ func (s *sequencer) learn(g record.Op) []record.Note {
 	return notes
 }
 
-// doubtPut orders a doubt of an ID that is new here, if it adds to a stock and its session has sent it before. A merge
-// takes back any other second run, but both islands may have given out a put's units by then.
-func (s *sequencer) doubtPut(key []byte, steps []step) []record.Note {
-	if !s.turns.turn.AttemptedElsewhere(key) || !hasPut(steps) {
-		return nil
-	}
-	return []record.Note{s.note(key, record.Note{Fact: record.Doubt, Time: s.stamp, Epoch: uint64(s.tag), Relayed: true})}
-}
-
-func hasPut(steps []step) bool {
-	return slices.ContainsFunc(steps, func(st step) bool { return st.op.Kind == record.Supply })
-}
-
 // admit judges an ID that has not run in this island.
 func (s *sequencer) admit(g record.Op, steps []step, notes []record.Note) record.Verdict {
 	if fence := cmp.Or(record.First(notes, record.Closed), record.First(notes, record.Fenced)); fence != nil {
@@ -235,6 +255,9 @@ func (s *sequencer) admit(g record.Op, steps []step, notes []record.Note) record
 	case slices.ContainsFunc(notes, s.inDoubt), hasPut(steps) && slices.ContainsFunc(notes, s.mayBeSolos):
 		s.Roll.Call()
 		return record.Unknown
+	case hasPut(steps) && s.mayBeResent(notes):
+		s.Roll.Call()
+		return record.MayBeResent
 	case s.Roll.Early(), g.Delta > 0 && !s.Roll.HasMet(g.Met): // see inDoubt
 		return record.TooSoon
 	case s.full(), s.store.LacksIDs(): // it may be one of those
@@ -257,11 +280,6 @@ func (s *sequencer) inDoubt(n record.Note) bool {
 	// But one absent node may be the standby of a later epoch, of which only its host would have a doubt.
 	absent, e := s.Roll.Absent(n.Dot), epoch.Tag(n.Epoch)
 	return absent > 1 || absent == 1 && (!ended || e != s.tag && s.Roll.ForgotAfter(e))
-}
-
-// mayBeSolos reports whether a solo node may have saved a put that n doubts. It runs no other node's attempts, but doubtPut is of its own apps'.
-func (s *sequencer) mayBeSolos(n record.Note) bool {
-	return n.Fact == record.Doubt && n.Relayed && s.Roll.SoloAbsent(n.Dot)
 }
 
 // ended counts this host's own epoch too: it knows all that it has ordered.

@@ -19,18 +19,19 @@ type wholeMesh struct {
 
 func (m wholeMesh) Holds(frontier.Dot) bool { return !m.midParcel }
 
-func (wholeMesh) MayTurnUp(record.Writer, int64) bool { return false }
-func (wholeMesh) Here(record.Writer) bool             { return true }
-func (wholeMesh) Call()                               {}
-func (wholeMesh) Ended(epoch.Tag) bool                { return false }
-func (wholeMesh) ForgotAfter(epoch.Tag) bool          { return false }
-func (wholeMesh) Absent(frontier.Dot) int             { return 0 }
-func (wholeMesh) Missing() int                        { return 0 }
-func (wholeMesh) SoloAbsent(frontier.Dot) bool        { return false }
-func (wholeMesh) SoloMissing() bool                   { return false }
-func (wholeMesh) HasMet(uint64) bool                  { return true }
-func (wholeMesh) Early() bool                         { return false }
-func (wholeMesh) Doubts([]byte) []record.Note         { return nil }
+func (wholeMesh) MayTurnUp(record.Writer, int64) bool       { return false }
+func (wholeMesh) Here(record.Writer) bool                   { return true }
+func (wholeMesh) Call()                                     {}
+func (wholeMesh) Ended(epoch.Tag) bool                      { return false }
+func (wholeMesh) ForgotAfter(epoch.Tag) bool                { return false }
+func (wholeMesh) Absent(frontier.Dot) int                   { return 0 }
+func (wholeMesh) Missing() int                              { return 0 }
+func (wholeMesh) SoloAbsent(frontier.Dot) bool              { return false }
+func (wholeMesh) IsAbsent(record.Writer, frontier.Dot) bool { return false }
+func (wholeMesh) SoloMissing() bool                         { return false }
+func (wholeMesh) HasMet(uint64) bool                        { return true }
+func (wholeMesh) Early() bool                               { return false }
+func (wholeMesh) Doubts([]byte) []record.Note               { return nil }
 
 // An island is a host that applies each batch at once.
 type island struct {

@@ -362,3 +362,17 @@ func TestAMembersCountOutlastsAnUncertainSetOfItsKey(t *testing.T) {
 		})
 	}
 }
+
+// This is an expected failure; see docs/known-issues.md. The turn gives its item a new row, which the pop cannot name.
+func TestOpenAnUncertainTurnOfAListBringsBackWhatItsSessionPopped(t *testing.T) {
+	for how, doubt := range withFloors {
+		switch got := newPairs(t, starts["list"]).play("LMOVE k k LEFT RIGHT", "LPOP k", doubt, split); {
+		case got[`k list "b"`] == "":
+			t.Errorf("with the doubt of a %s, the other item is gone: %v", how, got)
+		case got[`k list "a"`] == "":
+			t.Errorf("with the doubt of a %s the pop holds, so this is no longer a known issue", how)
+		default:
+			t.Log("expected failure: the item is back")
+		}
+	}
+}

@@ -126,6 +126,8 @@ func (s *sequencer) runQuery(st *step) record.Result {
 	q, waiter, room := collection.ReadQuery(r), collection.ReadWaiter(r), maxMovedBytes
 	if s.add(st.op.Key, s.livingCopy(st), nil); q == nil || r.Done() != nil {
 		return record.Result{Status: record.OtherType}
+	} else if waiter != nil && waiter.Errand != collection.Try {
+		return s.runErrand(st, q, waiter)
 	}
 	tells := st.op.Kind == record.Select || st.op.WantOld
 	if tells {
@@ -134,7 +136,9 @@ func (s *sequencer) runQuery(st *step) record.Result {
 	found := s.query(st, q, room)
 	var turn int64
 	if found != nil && waiter != nil {
+		waiter.Looks = waiter.Looks || !s.mayTake(waiter)
 		turn = s.takeTurn(q, waiter, found)
+		s.keepTaken(st, q.Type, waiter, found.Members)
 	}
 	if found == nil || found.Status == collection.WrongType {
 		s.unmet = st.op.Delta
@@ -192,14 +196,14 @@ func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, mem
 	if s.turns.late {
 		return
 	}
-	open.Several = st.op.Several || kind == record.Set
+	open.Several = st.op.Several || kind != record.Del
 	s.openRows(&step{op: open, writer: st.writer, completed: st.completed})
 	for i := 0; i < len(members) && !s.turns.late && !s.overflows(); i++ {
 		op := record.Op{Kind: kind, Key: record.AppendRowKey(nil, open.Opens(), open.Key, members[i].Name), Value: members[i].RowValue(open.Opens())}
 		if kind == record.Del && open.Opens() == record.TypeList {
 			s.opened.birth = s.birthOfItem(op.Key, members[i].Name)
 		}
-		s.moveRow(&step{op: op, writer: st.writer, unnamed: kind == record.Set})
+		s.moveRow(&step{op: op, writer: st.writer, unnamed: kind != record.Del})
 		s.opened.birth = frontier.Dot{}
 	}
 }

@@ -52,6 +52,7 @@ type sequencer struct {
 	ticket, seq uint64              // of the request being run
 	request     []step              // its steps
 	counting    *record.Counting    // what they have added, while those under an ID run
+	runningID   []byte              // the key of that ID
 	unmet       int64               // so many of its next steps stand behind a Require that has failed
 	lastUntil   int                 // its steps before this one are put before no other write; see require
 	told        int                 // see MaxToldBytes
@@ -88,8 +89,6 @@ type sequencer struct {
 	Stocks *stock.Host
 	// Scripts must be set before a request with one.
 	Scripts Scripts
-	// Served, which may be nil, outlasts the epoch. It needs Held.
-	Served *Served
 	// Owing says that the host lacks records which its writes should build on, so that it can only run those that carry all they need.
 	Owing bool
 	// NoRoom is why the store may not grow, or "".
@@ -192,9 +191,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 		return false
 	case end == ran:
 		s.endWants(steps)
-		if s.showing.noteShown(); s.lines.latest != nil {
-			s.keepServed()
-		}
+		s.showing.noteShown()
 		if s.turns.ran(); !name.None() && !s.onlyMetStocks(steps) {
 			s.book.add(name)
 		}

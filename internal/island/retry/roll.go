@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
 )
@@ -278,6 +279,11 @@ func (r *Roll) Absent(dot frontier.Dot) int {
 		}
 	}
 	return max(silent, missing) + unaccounted
+}
+
+func (r *Roll) IsAbsent(node record.Writer, dot frontier.Dot) bool {
+	known, _, _ := r.node.Census()
+	return slices.ContainsFunc(known, func(id string) bool { return record.WriterOf(id) == node && !r.cleared[id].Has(dot) })
 }
 
 func (r *Roll) SoloMissing() bool {

@@ -55,7 +55,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 		h.Stocks, h.Scripts, h.Lacks, h.Warn = stock.NewHost(stocking{n.Node, h}, o), n.env.Scripts, n.lacks, n.warnOfLongTurn
 		h.Gone, h.FeedQueue = n.gone, n.feedQueue
 		h.Forgone, n.meeting = n.forgone, meeting{known: o.Inherited().Union(o.Own())}
-		h.Held, h.Served = n.replica.Held, &n.popped
+		h.Held = n.replica.Held
 		h.Outlast(n.unsharedLastWrites(o))
 		h.Roll, h.Scout, h.Torn, n.duty = n.roll, n.scout, n.torn, h
 	case o.Standby:

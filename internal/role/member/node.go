@@ -181,7 +181,6 @@ type Node struct {
 	// For other goroutines.
 	status    atomic.Pointer[status.Summary]
 	names     atomic.Pointer[[]string] // of all nodes ever met
-	popped    order.Served             // by its hosts
 	served    atomic.Bool              // a cache has a keeper that can answer
 	hopeless  atomic.Bool
 	writeTrip atomic.Int64

@@ -84,7 +84,7 @@ func (n *Node) publishStatus() {
 	s := status.Summary{Node: n.cfg.ID, Site: n.cfg.Site, Role: "cache", Members: len(n.view.Members), Absent: n.view.Absent,
 		Ready: n.view.Self.Standing == view.Ready, Joined: n.standing.Joined, Seeking: !n.seeking.over && n.view.Absent > 0, Unmet: !n.seeking.met,
 		Expecting: n.view.Absent > 0 && n.steppedAt-n.seeking.since < fresh.MaxAge, Merging: n.barrier.Merging() || n.readsUnjoined()}
-	s.Unshared, s.TurnedUp = n.unshared.writes, n.turnout.upTo
+	s.Unshared, s.TurnedUp, s.Tag = n.unshared.writes, n.turnout.upTo, uint64(n.elector.Following().Epoch.Tag())
 	s.Blank = s.Members > 1 && !n.seesMember()
 	k := &n.keeping
 	if n.front.Direct() {

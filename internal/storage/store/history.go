@@ -24,6 +24,7 @@ type history struct {
 	ids, names notes
 	overdue    frontier.Frontier // the records whose IDs are past their window, here or where they came from
 	receipts   receipts
+	takings    takings
 	dropped    dropped
 	floors     floors
 	absences   absences

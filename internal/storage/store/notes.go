@@ -105,6 +105,8 @@ func (h *history) addNote(topic record.Topic, key []byte, note *record.Sibling, 
 		h.overdue = h.overdue.Union(frontier.Read(wire.NewReader(note.Held())))
 	case record.OfReceipts:
 		h.receipts.add(note)
+	case record.OfTaking:
+		h.takings.add(key, note, by)
 	case record.OfHorizon:
 		h.raiseHorizon(note)
 	case record.OfFloor:
@@ -147,7 +149,7 @@ func (s *Store) NoteBytes() (ids, names int64) {
 // Footprint is all the memory that the store takes, with its notes.
 func (s *Store) Footprint() int64 {
 	ids, names := s.NoteBytes()
-	return s.Stats().Bytes + ids + names + s.overdueBytes()
+	return s.Stats().Bytes + ids + names + s.overdueBytes() + s.takingBytes()
 }
 
 func (n notes) bytes() (sum int64) {
@@ -169,6 +171,7 @@ func (s *Store) ExpireNotes(now time.Duration, meshTime int64) {
 	h.ids.thin(meshTime, &h.dropped)
 	h.names.expire(now) // never early: they are few, and a fence must outlast its request
 	h.receipts.expire(now, meshTime, &h.dropped)
+	h.takings.expire(now, meshTime)
 }
 
 // ExportNotes is Export for the notes, which Export leaves out.
@@ -186,7 +189,7 @@ func (s *Store) ExportNotes(have frontier.Frontier, emit func(chunk []byte) erro
 	if slices.ContainsFunc(h.ids, func(on *shelf) bool { return on.overdue }) {
 		x.addNote(record.OfOverdue, unlogged(h.overdue.Append(nil)))
 	}
-	shelves, books := slices.Concat(h.ids, h.names), slices.Clone(h.receipts)
+	shelves, books, takings := slices.Concat(h.ids, h.names), slices.Clone(h.receipts), h.takings.entries(have)
 	sizes := make([]int, len(shelves))
 	for i, p := range shelves {
 		sizes[i] = p.entries.len
@@ -195,6 +198,12 @@ func (s *Store) ExportNotes(have frontier.Frontier, emit func(chunk []byte) erro
 
 	for n, p := range shelves {
 		if err := x.pass(sizes[n], func(i int) bool { return x.loserLocked(p.pool, i) }); err != nil {
+			return err
+		}
+	}
+	for _, e := range takings {
+		x.out.add(e)
+		if err := x.emitIfFull(); err != nil {
 			return err
 		}
 	}

@@ -257,7 +257,7 @@ func (s *Store) Join(entries []record.Entry) {
 func Sift(chunk []byte, have frontier.Frontier) (news []byte, err error) {
 	known := func(e record.Entry) bool {
 		switch record.TopicOf(e.Key) {
-		case record.NoTopic, record.OfRow, record.OfID, record.OfName:
+		case record.NoTopic, record.OfRow, record.OfID, record.OfName, record.OfTaking:
 			return e.State.Within(have) && (len(e.Hidden) == 0 || have.Has(e.Dot))
 		}
 		return false // the other notes stand for many records

@@ -1,7 +1,7 @@
 """Two far workers send a BRPOP as a split takes the answers. The host restarts before the heal.
 
-Each job must be in its list afterwards, unless its worker was told of the doubt. The worker that was idle must get no error.
-In the control, the host keeps running, so both jobs must be there.
+Each job must be in its list afterwards. The busy worker must be told of the doubt, and the idle one must get no error.
+In the control, the host keeps running.
 """
 
 from lib.case import CONTROL, conclude, need, sleep, within
@@ -28,11 +28,11 @@ def test():
             m.fault("start", node=host)
         m.fault("link", name="ab", one_way="none")
         m.agree()
-        is_told = not CONTROL and isinstance(to_busy, Refusal) and to_busy.startswith("UNCERTAIN")
-        owed = ["rare"] if is_told else ["rare", "jobs"]
+        is_told = isinstance(to_busy, Refusal) and to_busy.startswith("UNCERTAIN")
+        owed = ["rare", "jobs"]
         are_there = within(20, lambda: all(producer("LLEN", key) == 1 for key in owed))
         line = f"the busy worker got {to_busy!r} and the idle one {to_idle!r}; the jobs of {owed} are {'there' if are_there else 'not all there'}"
-        return not are_there or to_idle is not None, line
+        return not are_there or not is_told or to_idle is not None, line
 
 
 conclude(test)

@@ -3,7 +3,7 @@
 
 Trigger: a stock has 2 units. An app takes both its tokens, sends a put of 10 under an ID, and loses the answer. It gives the tokens to a
 node of the other island, and resends the put. Both sides take all that they can. The control does not resend.
-Cause: an IFLOST token is made before the write, so it cannot name the ID. Only the Go client adds that to it.
+Cause: an IFLOST token is made before the write, so it cannot name the ID. It now stands for any.
 
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """

@@ -9,7 +9,7 @@ import (
 // was confirmed and then damaged. Its seal would tell, but is not synced, and a second sync would double
 // the wait for every write.
 //
-// So since format 8 a frame is written only over filler that is durable. A tear leaves some of that, and
+// So since format 8 a frame is written over filler that is durable, unless the room is bare. A tear leaves some of that, and
 // damage does not bring it back. See journal/decisions/filler-ahead-of-a-log.md.
 const (
 	firstWithFiller = 8

@@ -21,6 +21,8 @@ const (
 	guardBytes = 2 * sectorBytes
 	// guardFields is the size of a guard's payload, less the parity.
 	guardFields = 24
+	// bareFlag is set beside a guard's version if the room after its frame is bare.
+	bareFlag = 1 << 32
 	// GuardsStart and GuardsEnd bound the guards, which lie between a log's header and its other frames.
 	GuardsStart, GuardsEnd = sectorBytes, sectorBytes + 2*guardBytes
 )
@@ -32,6 +34,7 @@ type guard struct {
 	sum         uint64 // the XOR of each sector's sectorSum, so that one can be tried by itself
 	parity      []byte
 	filled      bool // its log has filler, which counts if the header is lost
+	bareAfter   bool // see room
 }
 
 func sectorStart(at int64) int64 { return at - at%sectorBytes }
@@ -51,13 +54,15 @@ type guardWriter struct {
 	file   File
 	salt   uint32
 	turn   int64
+	bare   bool   // the room after the last frame
 	sector []byte // what the log's last sector holds
 	parity [sectorBytes]byte
 	frame  []byte
 }
 
 // cover writes the guard of a frame that is being appended at an offset.
-func (w *guardWriter) cover(frame []byte, at int64) error {
+func (w *guardWriter) cover(frame []byte, at int64, bareAfter bool) error {
+	w.bare = bareAfter
 	g := guard{synced: at, end: at + int64(len(frame)), parity: w.parity[:min(len(w.sector)+len(frame), sectorBytes)]}
 	clear(g.parity)
 	for at = sectorStart(at); len(frame) > 0; at += sectorBytes {
@@ -70,9 +75,9 @@ func (w *guardWriter) cover(frame []byte, at int64) error {
 }
 
 // seal notes that the log is synced up to end, where the next guard will go.
-func (w *guardWriter) seal(end int64) {
+func (w *guardWriter) seal(end int64) error {
 	w.turn++
-	_ = w.write(guard{synced: end, end: end}) // the frames are durable without it
+	return w.write(guard{synced: end, end: end})
 }
 
 // begin puts a seal in both places, so that a place without a whole guard shows a sync or damage.
@@ -89,7 +94,11 @@ func (w *guardWriter) write(g guard) error {
 	w.frame = le.AppendUint64(le.AppendUint64(beginFrame(w.frame[:0]), uint64(g.synced)), uint64(g.end))
 	w.frame = append(le.AppendUint64(w.frame, g.sum), g.parity...)
 	invert(w.frame[headBytes+guardFields:])
-	finishFrame(w.frame, w.salt, guardPlace(w.turn), Version) // in place of a synced size
+	kind := int64(Version) // in place of a synced size
+	if w.bare {
+		kind |= bareFlag
+	}
+	finishFrame(w.frame, w.salt, guardPlace(w.turn), kind)
 	return writeAt(w.file, w.frame, guardPlace(w.turn))
 }
 
@@ -108,7 +117,7 @@ func readGuards(file io.ReaderAt, size int64, salt uint32) (guards []guard) {
 		r, at := readFrames(file, size), guardPlace(turn)
 		if at < size && r.check(at, guardSalt(salt)) == nil && r.at-at >= headBytes+guardFields {
 			b := r.payload[:r.at-at-headBytes]
-			g := guard{int64(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:]), b[guardFields:], r.syncedSize >= firstWithFiller}
+			g := guard{int64(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:]), b[guardFields:], r.syncedSize >= firstWithFiller, r.syncedSize&bareFlag != 0}
 			if invert(g.parity); GuardsEnd <= g.synced && g.synced <= g.end {
 				guards = append(guards, g)
 			}
@@ -123,7 +132,7 @@ type guardedLog struct {
 	file    io.ReaderAt
 	sectors []patch
 	synced  int64 // the frames are known to have been synced up to here
-	limit   int64 // and not past here
+	limit   int64 // and none was confirmed past here
 	// harmed says that synced bytes were wrong. Otherwise a mend may only have finished a torn frame.
 	harmed bool
 }
@@ -134,6 +143,9 @@ func applyGuards(file io.ReaderAt, size int64, guards []guard) *guardedLog {
 		l.limit = guards[1].end
 	}
 	for _, g := range guards {
+		if g.bareAfter {
+			l.limit = min(l.limit, g.end)
+		}
 		newest := guards[len(guards)-1]
 		if l.synced = newest.synced; g.synced < g.end && g.end <= size && int64(len(g.parity)) == min(g.end-sectorStart(g.synced), sectorBytes) {
 			l.mend(g, g.end == newest.end && !g.filled)

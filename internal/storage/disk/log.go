@@ -8,14 +8,8 @@ import (
 	"atoll/internal/data/wire"
 )
 
-const (
-	// A log keeps room ahead of its end, about as much as it holds but within
-	// these limits. A sync into blocks that exist need not write the inode too.
-	minAheadBytes = 4 << 10
-	maxAheadBytes = 256 << 10
-	// maxKeptBytes is the largest buffer that a log keeps between appends.
-	maxKeptBytes = 1 << 20
-)
+// maxKeptBytes is the largest buffer that a log keeps between appends.
+const maxKeptBytes = 1 << 20
 
 var zeros [sectorBytes]byte
 
@@ -67,23 +61,28 @@ func readEntry(r *wire.Reader) Entry {
 // bad frame before a good one is damage. To extend that proof to the last
 // frame, an empty one follows it once it is synced. That seal gets no sync of
 // its own, and the next frame overwrites it. Without it, the filler tells.
+// Large frames have no filler, so one of their seals is synced; see room.
 //
 // A sync says nothing of whether a start would find the file, or the frames before.
 // So each is followed by a look at the name, and at the ends of the last two frames.
 type LogWriter struct {
-	folder    Folder
-	name      Name
-	text      string // of the name
-	info      Info
-	last      witness // of the last frame
-	found     witness // memory to read one into
-	file      File
-	salt      uint32
-	guards    *guardWriter
-	end, size int64
-	synced    int64
-	frame     []byte
-	failed    error
+	// Unhurried says that a second sync for each frame would hold nobody up.
+	Unhurried bool
+
+	folder Folder
+	name   Name
+	text   string // of the name
+	info   Info
+	last   witness // of the last frame
+	found  witness // memory to read one into
+	file   File
+	salt   uint32
+	guards *guardWriter
+	room   room
+	end    int64
+	synced int64
+	frame  []byte
+	failed error
 }
 
 // A witness is the last bytes of a frame before its closing zeros. The next write
@@ -109,22 +108,22 @@ func (f Folder) CreateLog(number uint64) (*LogWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	w.seal()
+	w.seal(true)
 	return w, nil
 }
 
 // begin writes the header, and room for the guards and the first frames.
 func (w *LogWriter) begin(file File) error {
 	w.guards = &guardWriter{file: file, salt: guardSalt(w.salt)}
-	w.end, w.size = GuardsEnd, GuardsEnd+minAheadBytes
-	header := w.folder.header(w.text, wire.AppendUint(nil, w.folder.FS.Born(Log.draft())), w.size)
+	w.end, w.room = GuardsEnd, room{file: file, size: GuardsEnd + minAheadBytes}
+	header := w.folder.header(w.text, wire.AppendUint(nil, w.folder.FS.Born(Log.draft())), w.room.size)
 	w.last = witnessOf(header, 0)
 	for at := int64(0); at < GuardsEnd; at += sectorBytes {
 		if err := writeAt(file, zeros[:], at); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(writeAt(file, header, 0), w.guards.begin(), fill(file, w.end, w.size))
+	return cmp.Or(writeAt(file, header, 0), w.guards.begin(), w.room.grow(w.end, w.room.size))
 }
 
 // Synced is where the last frame ends that Append has made durable, or 0.
@@ -145,37 +144,44 @@ func (w *LogWriter) Append(entries []Entry) error {
 func (w *LogWriter) append(entries []Entry) error {
 	w.frame = wire.AppendList(beginFrame(w.frame[:0]), entries, Entry.append)
 	pad := padding(int64(len(w.frame)))
-	if err := w.reserve(w.end + int64(len(w.frame)) + pad + pieceBytes); err != nil {
+	if err := w.room.reserve(w.end, w.end+int64(len(w.frame))+pad+pieceBytes); err != nil {
 		return err
 	}
-	finishFrame(w.frame, w.salt, w.end, w.size)
+	finishFrame(w.frame, w.salt, w.end, w.room.size)
 	w.frame = append(w.frame, zeros[:pad]...)
 	if err := writeAt(w.file, w.frame, w.end); err != nil {
 		return err
 	}
-	if err := w.guards.cover(w.frame, w.end); err != nil {
+	sealFirst := w.room.bare
+	w.room.choose(len(w.frame), w.Unhurried)
+	if err := w.guards.cover(w.frame, w.end, w.room.bare); err != nil {
 		return err
 	}
 	this := witnessOf(w.frame, w.end)
 	w.end += int64(len(w.frame))
-	if err := w.extend(); err != nil {
+	if err := w.room.extend(w.end); err != nil {
 		return err
 	}
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
+	if sealFirst {
+		if err := cmp.Or(w.guards.seal(w.end), w.file.Sync()); err != nil {
+			return err
+		}
+	}
 	if err := cmp.Or(w.Check(), w.read(this)); err != nil {
 		return err
 	}
 	w.last, w.synced = this, w.end
-	w.folder.Inventory.grow(w.name, w.size)
-	w.seal()
+	w.folder.Inventory.grow(w.name, w.room.size)
+	w.seal(!sealFirst)
 	return nil
 }
 
 // Check returns ErrLost if a start would not find the log with all that was appended.
 func (w *LogWriter) Check() error {
-	w.info.Size = w.size
+	w.info.Size = w.room.size
 	return cmp.Or(w.folder.check(w.text, w.info), w.read(w.last))
 }
 
@@ -189,38 +195,14 @@ func (w *LogWriter) read(want witness) error {
 	return nil
 }
 
-// reserve makes the log durably this large. Each frame must name a size that covers
-// it and the next head, or a cut there would pass for a torn end and hide all after it.
-func (w *LogWriter) reserve(size int64) error {
-	if size <= w.size {
-		return nil
-	}
-	if err := w.grow(size); err != nil {
-		return err
-	}
-	return w.file.Sync()
-}
-
-// extend makes more room well before it is needed, so that few frames cost reserve's sync.
-func (w *LogWriter) extend() error {
-	ahead := min(w.end, maxAheadBytes)
-	if w.size-w.end >= ahead/2 {
-		return nil
-	}
-	return w.grow(w.end + ahead)
-}
-
-func (w *LogWriter) grow(size int64) error {
-	from := w.size
-	w.size = size
-	return fill(w.file, from, size)
-}
-
-func (w *LogWriter) seal() {
+// seal writes the seal after the frames, and the one among the guards if that is still owed. The entries are durable without them.
+func (w *LogWriter) seal(guard bool) {
 	w.frame = beginFrame(w.frame[:0])
-	finishFrame(w.frame, w.salt, w.end, w.size)
-	_ = writeAt(w.file, w.frame, w.end) // the entries are durable without it
-	w.guards.seal(w.end)
+	finishFrame(w.frame, w.salt, w.end, w.room.size)
+	_ = writeAt(w.file, w.frame, w.end)
+	if guard {
+		_ = w.guards.seal(w.end)
+	}
 }
 
 // Close releases the file.

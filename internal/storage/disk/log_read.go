@@ -73,7 +73,7 @@ func (f Folder) LogCopied(number uint64) (copied bool) {
 type logReading struct {
 	readable *patched
 	end      int64 // follows the last good frame
-	limit    int64 // no sync went past here
+	limit    int64 // no frame past here was confirmed
 	endKnown bool
 	endFault error // why not
 }

@@ -185,6 +185,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 		l.syncAt = never
 	}
 	before, began := l.file.next, now
+	l.file.unhurried = l.spacing.Lazy > 0
 	r.run(LogLane, func() (err error) {
 		if reclaim {
 			err = l.file.reclaim(r.folder)
@@ -277,7 +278,8 @@ type logFile struct {
 	number uint64
 	// next passes number only once that log holds something. An empty log is
 	// replaced, so a failing disk does not fill up with them.
-	next uint64
+	next      uint64
+	unhurried bool
 }
 
 func (f *logFile) append(folder disk.Folder, entries []disk.Entry, newLog bool) (err error) {
@@ -291,6 +293,7 @@ func (f *logFile) append(folder disk.Folder, entries []disk.Entry, newLog bool) 
 	if len(entries) == 0 {
 		return nil
 	}
+	f.writer.Unhurried = f.unhurried
 	if err := f.writer.Append(entries); err != nil {
 		_ = f.close()
 		return err

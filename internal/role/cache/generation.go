@@ -159,3 +159,16 @@ func (g *generation) all() iter.Seq[[]byte] {
 		}
 	}
 }
+
+// copies yields every entry, also those that a later one has replaced.
+func (g *generation) copies() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, state []byte) bool) {
+		for end := uint32(headBytes); int(end) <= len(g.entries); {
+			_, key, state := g.entry(end)
+			if !yield(key, state) {
+				return
+			}
+			end += uint32(len(key) + len(state) + headBytes)
+		}
+	}
+}

@@ -144,11 +144,11 @@ func (f *Front) aheadOf(held frontier.Frontier) []string {
 		f.ahead, f.aheadKnown = nil, true
 	}
 	if !f.aheadKnown {
-		f.ahead, f.aheadKnown = f.served.keys(), true
+		f.ahead, f.aheadKnown = f.served.perhapsBeyond(held), true
 	}
 	f.ahead = slices.DeleteFunc(f.ahead, func(key string) bool {
-		state, _, _ := f.served.get([]byte(key))
-		return state.Within(held) || record.IsRow([]byte(key))
+		reading, _ := f.served.find([]byte(key))
+		return reading == nil || f.served.within(reading, held) || record.IsRow([]byte(key))
 	})
 	slices.Sort(f.ahead)
 	f.ahead = slices.Compact(f.ahead)

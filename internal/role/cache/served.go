@@ -14,7 +14,7 @@ type served struct {
 	limit      int // bytes in a generation
 	young, old generation
 	maker      record.ReadingMaker
-	coder      record.Coder      // see liveIn
+	coder      record.Coder      // for a state that is only looked at
 	oldSeen    frontier.Frontier // covers the old generation
 	oldTime    int64             // the mesh time when it was closed
 
@@ -119,6 +119,22 @@ func (s *served) raiseFloor(f frontier.Frontier, meshTime int64) {
 
 // keys leaves out the traces, and may list a key twice.
 func (s *served) keys() []string { return s.list(false) }
+
+// perhapsBeyond is keys without most of those whose states held has. It reads the entries in turn, and looks nothing up.
+func (s *served) perhapsBeyond(held frontier.Frontier) (keys []string) {
+	for _, g := range []*generation{&s.young, &s.old} {
+		for key, reading := range g.copies() {
+			if !isTrace(key) && !s.within(reading, held) {
+				keys = append(keys, string(key))
+			}
+		}
+	}
+	return keys
+}
+
+func (s *served) within(r record.Reading, held frontier.Frontier) bool {
+	return r.Lend(&s.coder).Within(held)
+}
 
 // traced lists the keys that have a trace, likewise.
 func (s *served) traced() []string { return s.list(true) }

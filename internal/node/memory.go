@@ -18,7 +18,7 @@ const (
 	// restPeriod without a collection means that a burst is over, and its buffers have expired.
 	restPeriod = 12 * time.Second
 	// Collections that follow each other within hastyPeriod double the headroom, up to mostHeadroom or a 64th of the memory.
-	hastyPeriod  = 100 * time.Millisecond
+	hastyPeriod  = 400 * time.Millisecond
 	mostHeadroom = 48 << 20
 )
 
@@ -30,7 +30,10 @@ type heapUse struct {
 	lean          bool   // see leanHeadroom
 }
 
-var leanHeap atomic.Bool
+var (
+	leanHeap      atomic.Bool
+	hastyHeadroom atomic.Uint64 // the haste's, for the sweeper
+)
 
 // A haste follows how often a node collects. With the usual headroom, one that takes 200,000 writes a second would spend a fifth of its time on that.
 type haste struct {
@@ -86,6 +89,7 @@ var tuneCollector = sync.OnceFunc(func() {
 func retune(percent int, pace haste) {
 	use := readHeapUse()
 	pace = pace.after(bootTime(), use.headroom())
+	hastyHeadroom.Store(pace.headroom)
 	// Setting it stops the world, so small changes are let go.
 	if want := use.percent(max(use.headroom(), pace.headroom)); 4*want < 3*percent || 4*want > 5*percent {
 		percent = want
@@ -118,14 +122,16 @@ func (s *sweeper) step(now time.Duration, longJob, keeper bool) {
 	s.due = now + sweepPeriod
 	leanHeap.Store(!keeper && runtime.GOMAXPROCS(0) == 1)
 	h := readHeapUse()
+	needed := h.headroom()
 	if h.cycles != s.cycles {
+		needed = max(needed, hastyHeadroom.Load())
 		if s.cycles, s.restAt = h.cycles, now+restPeriod; keeper {
 			s.owed = 0 // a busy one would only take the same pages again
 		}
 	} else if keeper && s.restAt > 0 && now >= s.restAt {
 		s.owed, s.restAt = max(s.owed, 1), 0
 	}
-	if s.owed > 0 || h.idle > h.headroom()+leastHeadroom {
+	if s.owed > 0 || h.idle > needed+leastHeadroom {
 		s.owed = max(0, s.owed-1)
 		s.sweeping.Store(true)
 		go func() {

@@ -44,8 +44,8 @@ func TestHeadroomGrowsOnlyWhileCollectionsComeInHaste(t *testing.T) {
 	for _, step := range []struct {
 		period time.Duration
 		mib    uint64
-	}{{time.Second, 0}, {200 * time.Millisecond, 0}, {30 * time.Millisecond, 16}, {60 * time.Millisecond, 32}, {90 * time.Millisecond, 48},
-		{300 * time.Millisecond, 48}, {800 * time.Millisecond, 24}, {restPeriod, 0}} {
+	}{{10 * hastyPeriod, 0}, {2 * hastyPeriod, 0}, {hastyPeriod * 3 / 10, 16}, {hastyPeriod * 6 / 10, 32}, {hastyPeriod * 9 / 10, 48},
+		{3 * hastyPeriod, 48}, {8 * hastyPeriod, 24}, {120 * hastyPeriod, 0}} {
 		now += step.period
 		if pace = pace.after(now, 8*mib); pace.headroom/mib != step.mib {
 			t.Fatalf("%d MiB after %+v", pace.headroom/mib, step)

@@ -23,6 +23,7 @@ type socket struct {
 	lastLeft    time.Duration // when its newest packet leaves the queues; its worker's alone
 	lastCrossed time.Duration // the same for its own site's LAN, after a link
 	finalDrops  uint64
+	train       []*packet // due, and not yet sent to its node; its worker's alone
 }
 
 func listen(addr netip.AddrPort) (int, error) {
@@ -33,6 +34,7 @@ func listen(addr netip.AddrPort) (int, error) {
 	// Both only improve accuracy. The kernel caps the buffer at its own limit.
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 4<<20)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_GRO, 1) // without it, the kernel parts a sender's trains
 	if err := unix.Bind(fd, &unix.SockaddrInet4{Addr: addr.Addr().As4(), Port: int(addr.Port())}); err != nil {
 		unix.Close(fd)
 		return 0, err
@@ -62,13 +64,42 @@ func portBytes(addr *unix.RawSockaddrInet4) []byte {
 	return (*[2]byte)(unsafe.Pointer(&addr.Port))[:]
 }
 
-// send delivers a packet to the node at port. Packets that are due together
-// seldom share a socket, so there is nothing for sendmmsg to batch.
+// send delivers a packet to the node at port.
 func send(fd int, port uint16, data []byte) bool {
 	to := unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: nodeIP}
 	binary.BigEndian.PutUint16(portBytes(&to), port)
 	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))),
 		uintptr(len(data)), 0, uintptr(unsafe.Pointer(&to)), unix.SizeofSockaddrInet4)
+	return errno == 0
+}
+
+const longestTrain = 32
+
+// joins reports whether the kernel can take p in one call with a train: all from one socket, and of one size but for the last.
+func joins(train []*packet, p *packet) bool {
+	first, last := train[0], train[len(train)-1]
+	return len(train) < longestTrain && p.from == first.from && len(last.data) == len(first.data) &&
+		0 < len(p.data) && len(p.data) <= len(first.data) && len(first.data) <= packetBytes
+}
+
+// sendTrain is send for packets that join. It sends all or none.
+func sendTrain(train []*packet) bool {
+	var vectors [longestTrain]unix.Iovec
+	for i, p := range train {
+		vectors[i].Base = &p.data[0]
+		vectors[i].SetLen(len(p.data))
+	}
+	note := struct {
+		unix.Cmsghdr
+		size uint16
+	}{unix.Cmsghdr{Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}, uint16(len(train[0].data))}
+	note.SetLen(unix.CmsgLen(2))
+	to := unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: nodeIP}
+	binary.BigEndian.PutUint16(portBytes(&to), train[0].to.addr.Port())
+	message := unix.Msghdr{Name: (*byte)(unsafe.Pointer(&to)), Namelen: unix.SizeofSockaddrInet4, Iov: &vectors[0], Control: (*byte)(unsafe.Pointer(&note))}
+	message.SetIovlen(len(train))
+	message.SetControllen(unix.CmsgSpace(2))
+	_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(train[0].from.fd), uintptr(unsafe.Pointer(&message)), 0)
 	return errno == 0
 }
 
@@ -82,10 +113,7 @@ type inbox struct {
 	}
 	vectors [batchSize]unix.Iovec
 	senders [batchSize]unix.RawSockaddrInet4
-	stamps  [batchSize]struct {
-		unix.Cmsghdr
-		time unix.Timespec
-	}
+	notes   [batchSize][7]uint64 // control messages: the time of arrival, and the size of a train's packets
 	buffers [batchSize][1 << 16]byte
 	count   int
 }
@@ -96,7 +124,7 @@ func newInbox() *inbox {
 		in.vectors[i].Base = &in.buffers[i][0]
 		in.vectors[i].SetLen(len(in.buffers[i]))
 		h := &in.headers[i]
-		h.Name, h.Control = (*byte)(unsafe.Pointer(&in.senders[i])), (*byte)(unsafe.Pointer(&in.stamps[i]))
+		h.Name, h.Control = (*byte)(unsafe.Pointer(&in.senders[i])), (*byte)(unsafe.Pointer(&in.notes[i]))
 		h.Iov = &in.vectors[i]
 		h.SetIovlen(1)
 	}
@@ -107,8 +135,7 @@ func newInbox() *inbox {
 func (in *inbox) read(fd int) int {
 	for i := range in.count { // the kernel overwrote these
 		in.headers[i].Namelen = unix.SizeofSockaddrInet4
-		in.headers[i].SetControllen(int(unsafe.Sizeof(in.stamps[i])))
-		in.stamps[i].time = unix.Timespec{}
+		in.headers[i].SetControllen(int(unsafe.Sizeof(in.notes[i])))
 	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd),
 		uintptr(unsafe.Pointer(&in.headers)), batchSize, 0, 0, 0)
@@ -119,7 +146,19 @@ func (in *inbox) read(fd int) int {
 	return in.count
 }
 
-// packet gives a packet's source port, its arrival in Unix nanoseconds, and its payload.
-func (in *inbox) packet(i int) (port uint16, stamp int64, data []byte) {
-	return binary.BigEndian.Uint16(portBytes(&in.senders[i])), in.stamps[i].time.Nano(), in.buffers[i][:in.headers[i].size]
+// message gives a message's source port, its arrival in Unix nanoseconds, its payload, and the size of the packets in that.
+func (in *inbox) message(i int) (port uint16, stamp int64, data []byte, size int) {
+	h := &in.headers[i]
+	data, size = in.buffers[i][:h.size], int(h.size)
+	for notes := unsafe.Slice(h.Control, h.Controllen); len(notes) > 0; {
+		var note unix.Cmsghdr
+		var value []byte
+		note, value, notes, _ = unix.ParseOneSocketControlMessage(notes) // an error ends them
+		if note.Level == unix.IPPROTO_UDP && note.Type == unix.UDP_GRO {
+			size = int(binary.NativeEndian.Uint32(value))
+		} else if note.Level == unix.SOL_SOCKET && note.Type == unix.SCM_TIMESTAMPNS {
+			stamp = (*unix.Timespec)(unsafe.Pointer(&value[0])).Nano()
+		}
+	}
+	return binary.BigEndian.Uint16(portBytes(&in.senders[i])), stamp, data, size
 }

@@ -41,6 +41,7 @@ type worker struct {
 	inbox    *inbox
 
 	inFlight  schedule
+	boarded   []*socket // those that have a train
 	spare     []*packet
 	heldBytes int // of all its packets, in flight or spare
 	accepted  uint64
@@ -113,13 +114,17 @@ func (w *worker) receive() bool {
 		wall := time.Now()
 		now := wall.Sub(w.emulator.started)
 		for i := range count {
-			port, stamp, data := w.inbox.packet(i)
+			port, stamp, data, size := w.inbox.message(i)
 			age := time.Duration(wall.UnixNano() - stamp)
 			if age < 0 || age > time.Minute { // no stamp, or the wall clock stepped
 				age = 0
 			}
-			if f := w.accept(now, age, port, to, data); f != netmodel.Passed {
-				w.counts[f]++
+			for more := true; more; more = len(data) > 0 {
+				size = min(size, len(data))
+				if f := w.accept(now, age, port, to, data[:size]); f != netmodel.Passed {
+					w.counts[f]++
+				}
+				data = data[size:]
 			}
 		}
 	}
@@ -182,6 +187,7 @@ func (w *worker) schedule(p *packet) {
 
 // deliverDue stops after a while, so that a backlog cannot keep the sockets unread.
 func (w *worker) deliverDue() {
+	defer w.sendTrains()
 	for range 4096 {
 		now := w.now()
 		if len(w.inFlight) == 0 || w.inFlight[0].due > now {
@@ -200,14 +206,44 @@ func (w *worker) deliverDue() {
 				w.schedule(p)
 				continue
 			}
-		case !send(p.from.fd, p.to.addr.Port(), p.data):
-			f = netmodel.Overrun
 		default:
-			_ = w.lateness.RecordValue(min(now-p.due, mostLateness).Microseconds()) // in range
+			w.board(p)
+			continue
 		}
 		w.counts[f]++
 		w.spare = append(w.spare, p)
 	}
+}
+
+// board lets packets that are due together pass through the kernel as one message, as a network card would. Their order stays.
+func (w *worker) board(p *packet) {
+	if len(p.to.train) == 0 {
+		w.boarded = append(w.boarded, p.to)
+	} else if !joins(p.to.train, p) {
+		w.sendTrain(p.to)
+	}
+	p.to.train = append(p.to.train, p)
+}
+
+func (w *worker) sendTrains() {
+	for _, to := range w.boarded {
+		w.sendTrain(to)
+	}
+	w.boarded = w.boarded[:0]
+}
+
+func (w *worker) sendTrain(to *socket) {
+	now := w.now()
+	sent := len(to.train) > 1 && sendTrain(to.train)
+	for _, p := range to.train {
+		if sent || send(p.from.fd, to.addr.Port(), p.data) {
+			w.counts[netmodel.Passed]++
+			_ = w.lateness.RecordValue(min(now-p.due, mostLateness).Microseconds()) // in range
+		} else {
+			w.counts[netmodel.Overrun]++
+		}
+	}
+	w.spare, to.train = append(w.spare, to.train...), to.train[:0]
 }
 
 // schedule is a heap of packets, the earliest first.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -60,5 +61,6 @@ func loadTLS(certFile, keyFile string) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the TLS certificate: %w", err)
 	}
+	cert.PrivateKey = &pacedSigner{Signer: cert.PrivateKey.(crypto.Signer), free: threadLimit() / 2}
 	return &tls.Config{Certificates: []tls.Certificate{cert}}, nil
 }

@@ -34,8 +34,8 @@ type Resends struct {
 	mu        sync.Mutex // guards the trails' shared fields too
 	lastID    uint32
 	trails    map[*Trail]struct{} // those with increments
-	suspects  map[*Trail]struct{} // open ones that have met a fault
-	abandoned map[uint64][]*Trail // by each of their digests
+	suspects  byDigest            // open ones that have met a fault
+	abandoned byDigest
 	sweptAt   time.Duration
 	log       log
 	peaks     peaks
@@ -43,7 +43,7 @@ type Resends struct {
 
 // NewResends makes one that has no files yet.
 func NewResends(pulse *Pulse) *Resends {
-	return &Resends{pulse: pulse, trails: map[*Trail]struct{}{}, suspects: map[*Trail]struct{}{}, abandoned: map[uint64][]*Trail{}}
+	return &Resends{pulse: pulse, trails: map[*Trail]struct{}{}, suspects: byDigest{}, abandoned: byDigest{}}
 }
 
 // Open takes up what the last process left in the folder, which may be nil. Boot tells one start of the machine from another.
@@ -118,8 +118,17 @@ func (r *Resends) stalledSinceSweep(now time.Duration) (node, island bool) {
 
 // suspect says that a fault has met all of a trail's increments so far.
 func (r *Resends) suspect(t *Trail) {
-	if t.faultTo = t.started; t.acked < t.started {
-		r.suspects[t] = struct{}{}
+	if t.faultTo = t.started; t.acked < t.started && !t.suspect {
+		t.suspect = true
+		r.suspects.add(t, t.digests)
+	}
+}
+
+// acquit undoes that. Until then, the trail must drop no digest.
+func (r *Resends) acquit(t *Trail) {
+	if t.suspect {
+		t.suspect = false
+		r.suspects.remove(t, t.digests)
 	}
 }
 
@@ -139,7 +148,7 @@ func (r *Resends) check(t *Trail, now time.Duration) {
 	stranded := lost && now-t.replies[t.verified].at > leastTimeout
 	faulted := t.acked < t.faultTo && t.claimed < t.started
 	if !faulted {
-		delete(r.suspects, t)
+		r.acquit(t)
 	}
 	t.left = state.Left
 	if wanted := faulted && (t.left || stranded); !wanted || len(t.resend) != len(t.digests) {
@@ -152,31 +161,21 @@ func (r *Resends) check(t *Trail, now time.Duration) {
 // abandon lets a resend find a trail.
 func (r *Resends) abandon(t *Trail) {
 	t.resend = t.digests
-	for _, digest := range t.resend {
-		if list := r.abandoned[digest]; len(list) == 0 || list[len(list)-1] != t {
-			r.abandoned[digest] = append(list, t)
-		}
-	}
+	r.abandoned.add(t, t.resend)
 }
 
 func (r *Resends) withdraw(t *Trail) {
-	for _, digest := range t.resend {
-		if list := slices.DeleteFunc(r.abandoned[digest], func(u *Trail) bool { return u == t }); len(list) > 0 {
-			r.abandoned[digest] = list
-		} else {
-			delete(r.abandoned, digest)
-		}
-	}
+	r.abandoned.remove(t, t.resend)
 	t.resend = nil
 }
 
 // forget drops all of a trail's increments so far.
 func (r *Resends) forget(t *Trail) {
 	r.withdraw(t)
+	r.acquit(t)
 	t.digests, t.replies, t.verified, t.endless = nil, t.replies[:0], 0, false
 	t.claimed, t.acked, t.taken = t.started, t.started, t.started
 	delete(r.trails, t)
-	delete(r.suspects, t)
 	r.note(t, 0)
 }
 
@@ -192,10 +191,8 @@ func (r *Resends) suspected(digest uint64, now time.Duration) bool {
 	if node, island := r.stalledSinceSweep(now); node || island {
 		r.sweep(now)
 	}
-	for t := range r.suspects {
-		if slices.Contains(t.digests, digest) {
-			r.check(t, now)
-		}
+	for _, t := range slices.Clone(r.suspects[digest]) {
+		r.check(t, now)
 	}
 	return len(r.abandoned[digest]) > 0
 }

@@ -65,6 +65,7 @@ type Trail struct {
 	overlaps    bool // it sends while it waits for a reply
 	endless     bool // it has counted for longer than a pipeline lasts
 	left        bool
+	suspect     bool     // it is among the suspects
 	hasty       bool     // see haste
 	hastyBefore int      // so many such have handed its doubt on
 	resend      []uint64 // the digests, while it is abandoned
@@ -198,10 +199,12 @@ func (t *Trail) start(upTo int64, now time.Duration, faulted bool, wake func()) 
 	}
 	t.overlaps = t.overlaps || t.replied < t.started
 	t.digests, t.started = append(t.digests, t.unstarted[:n]...), t.started+int64(n)
-	t.unstarted = slices.Delete(t.unstarted, 0, n)
-	if _, suspect := r.suspects[t]; !suspect {
+	if t.suspect {
+		r.suspects.add(t, t.unstarted[:n])
+	} else {
 		t.taken = max(t.taken, min(t.replied, t.started-int64(n)))
 	}
+	t.unstarted = slices.Delete(t.unstarted, 0, n)
 	if r.trails[t] = struct{}{}; faulted {
 		r.suspect(t)
 	}
@@ -258,9 +261,8 @@ func (t *Trail) End(now time.Duration, stopping bool) {
 	if len(t.digests) > 0 {
 		r.check(t, now)
 	}
-	_, suspect := r.suspects[t]
-	suspect = suspect && !(t.hasty && t.hastyBefore >= mostHasty)
-	delete(r.suspects, t)
+	suspect := t.suspect && !(t.hasty && t.hastyBefore >= mostHasty)
+	r.acquit(t)
 	if t.sock, t.until, t.taken = nil, now+Window, t.acked; !suspect && !stopping {
 		r.forget(t)
 		return
@@ -272,12 +274,11 @@ func (t *Trail) End(now time.Duration, stopping bool) {
 
 // tidy drops the increments whose replies have surely been read.
 func (r *Resends) tidy(t *Trail, now time.Duration) {
-	_, suspect := r.suspects[t]
 	// With no reply on its way, only the client's leaving is news, and suspected asks about that.
-	if last := len(t.replies) - 1; t.verified <= last && (suspect || t.replies[last].upTo > t.taken || now-t.replies[t.verified].at > LeastResend) {
+	if last := len(t.replies) - 1; t.verified <= last && (t.suspect || t.replies[last].upTo > t.taken || now-t.replies[t.verified].at > LeastResend) {
 		r.check(t, now)
 	}
-	if _, suspect = r.suspects[t]; !suspect && t.verified > 0 {
+	if !t.suspect && t.verified > 0 {
 		if t.acked == t.started && t.replies[t.verified-1].pastFor(leastTimeout, now) {
 			r.forget(t)
 			return

@@ -20,6 +20,13 @@ type place struct {
 	until time.Time // set by the first that waits for it
 }
 
+// A line has the places in the order of their arrival. Thousands can be in it, so no write may walk it all.
+type line struct {
+	places  []place
+	passed  int // nobody need wait for so many at its front
+	dropped int // places, since the start
+}
+
 // A standing is a socket's part in the line.
 type standing struct {
 	machine uint64        // see conn
@@ -29,8 +36,11 @@ type standing struct {
 	absent  atomic.Bool   // see leave
 	wrote   bool          // its last input had a write
 
-	followers []*socket // wait for it; under the poller's lock
-	followed  atomic.Bool
+	followed atomic.Bool
+	// These are under the poller's lock.
+	followers []*socket // wait for it
+	// None of its places that are still to be served is nearer the front than this, less the line's dropped.
+	leastPlace int
 }
 
 func (p place) over() bool { return p.sock.served.Load() >= p.input }
@@ -40,11 +50,18 @@ func (p *Poller) joinLine(s *socket, ended bool) {
 		s.ended.Store(true)
 	}
 	if input := s.inputs.Add(1); ended || !s.absent.Load() {
-		p.line = append(p.line, place{sock: s, input: input})
+		if s.served.Load() == input-1 {
+			s.leastPlace = p.line.dropped + len(p.line.places)
+		}
+		p.line.places = append(p.line.places, place{sock: s, input: input})
 	}
 }
 
-func (p *Poller) shortenLine() { p.line = slices.DeleteFunc(p.line, place.over) }
+func (l *line) shorten() {
+	before := len(l.places)
+	l.places = slices.DeleteFunc(l.places, place.over)
+	l.dropped, l.passed = l.dropped+before-len(l.places), max(l.passed-before+len(l.places), 0)
+}
 
 // leaveLine says that the arrivals up to a number have had their turn.
 func (s *socket) leaveLine(input uint64) {
@@ -90,21 +107,29 @@ func (c *conn) awaitTurn(sent *sending) {
 	}
 }
 
-func (p *Poller) placeOf(s *socket) int {
-	return slices.IndexFunc(p.line, func(at place) bool { return at.sock == s && !at.over() })
+// placeOf gives the first that is still to be served, or -1.
+func (l *line) placeOf(s *socket) int {
+	i := max(s.leastPlace-l.dropped, 0)
+	for i < len(l.places) && (l.places[i].sock != s || l.places[i].over()) {
+		i++
+	}
+	if s.leastPlace = l.dropped + i; i == len(l.places) {
+		return -1
+	}
+	return i
 }
 
 // advanceEnded puts a machine's closed connections ahead of an open one.
 func (p *Poller) advanceEnded(s *socket, machine uint64) {
 	p.mu.Lock()
-	own, moved := p.placeOf(s), false
-	for i := own + 1; own >= 0 && i < len(p.line) && !s.ended.Load(); i++ {
-		if at := p.line[i]; at.sock.machine == machine && at.sock.ended.Load() {
-			for _, passed := range p.line[own:i] {
+	places, own, moved := p.line.places, p.line.placeOf(s), false
+	for i := own + 1; own >= 0 && i < len(places) && !s.ended.Load(); i++ {
+		if at := places[i]; at.sock.machine == machine && at.sock.ended.Load() {
+			for _, passed := range places[own:i] {
 				p.callFollowers(passed.sock)
 			}
-			copy(p.line[own+1:], p.line[own:i])
-			p.line[own], moved = at, true
+			copy(places[own+1:], places[own:i])
+			places[own], moved, at.sock.leastPlace, p.line.passed = at, true, 0, min(p.line.passed, own)
 			own++
 		}
 	}
@@ -117,23 +142,34 @@ func (p *Poller) advanceEnded(s *socket, machine uint64) {
 func (p *Poller) follow(s *socket, machine uint64) (_ place, found bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	before, own := p.line, p.placeOf(s)
+	l := &p.line
+	before, own := l.places, l.placeOf(s)
 	if own >= 0 {
 		before = before[:own]
 	}
-	for i := range slices.Backward(before) {
+	var now time.Time // most writes need no clock
+	isPast := func(at *place) bool {
+		if at.over() {
+			return true
+		} else if now.IsZero() {
+			now = time.Now()
+		}
+		return !at.until.IsZero() && !now.Before(at.until)
+	}
+	for l.passed < len(before) && isPast(&before[l.passed]) {
+		l.passed++
+	}
+	for i := len(before) - 1; i >= l.passed; i-- {
 		at := &before[i]
-		if at.sock.machine != machine || at.over() || own < 0 && !at.sock.ended.Load() {
+		if at.sock.machine != machine || own < 0 && !at.sock.ended.Load() || isPast(at) {
 			continue
 		}
 		if at.until.IsZero() {
-			at.until = time.Now().Add(linePatience)
+			at.until = now.Add(linePatience)
 		}
-		if time.Until(at.until) > 0 {
-			at.sock.followers = append(at.sock.followers, s)
-			at.sock.followed.Store(true)
-			return *at, true
-		}
+		at.sock.followers = append(at.sock.followers, s)
+		at.sock.followed.Store(true)
+		return *at, true
 	}
 	return place{}, false
 }

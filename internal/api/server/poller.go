@@ -42,7 +42,7 @@ type Poller struct {
 	sockets []*socket // by their files' numbers
 	due     []*socket // claimed for a turn, from next on
 	next    int
-	line    []place
+	line    line
 	events  [128]unix.EpollEvent
 }
 
@@ -179,7 +179,7 @@ func (p *Poller) pollAfter(since, now time.Duration) {
 func (p *Poller) poll() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.shortenLine()
+	p.line.shorten()
 	for full := !p.closed.Load(); full; {
 		events := p.set.Ready(p.events[:])
 		full = len(events) == len(p.events)

@@ -253,6 +253,15 @@ func (h *Head) Births() (births []frontier.Dot) {
 	return births
 }
 
+// OnlyBirth is that of every cell that h shows, if they must all have the same.
+func (h *Head) OnlyBirth() (_ frontier.Dot, ok bool) {
+	i := indexOf(h.lives, func(l *headLife) bool { return l.mayShow })
+	if h.Candidates() != 1 || len(h.lives[i].births) > 1 || len(h.lives[i].adopts) > 0 {
+		return frontier.Dot{}, false
+	}
+	return h.lives[i].births[0].dot, true
+}
+
 // BirthsWithin is Births for the lives to which some records may have added.
 func (h *Head) BirthsWithin(records frontier.Frontier) []frontier.Dot {
 	return slices.DeleteFunc(h.Births(), func(birth frontier.Dot) bool { return len(h.lifeOf(birth).adds().Intersect(records)) == 0 })
@@ -295,6 +304,11 @@ func (h *Head) Due() (due int64) {
 		}
 	}
 	return due
+}
+
+// Is reports whether h and another come from one reading of a state.
+func (h *Head) Is(other *Head) bool {
+	return len(h.past) > 0 && len(other.past) > 0 && &h.past[0] == &other.past[0]
 }
 
 // Past is all the records that h has seen, also those whose rows it hides.

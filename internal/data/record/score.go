@@ -17,13 +17,18 @@ const (
 
 // ParseScore reads a score by Redis's rule.
 func ParseScore(text []byte) (float64, bool) {
-	if score, ok := parseTiny(text); ok {
+	if whole, ok := ParseInt(text); ok {
+		return float64(whole), true
+	} else if score, ok := parseTiny(text); ok {
 		return score, true
 	}
 	score, err := strconv.ParseFloat(string(text), 64)
-	digits, _, _ := bytes.Cut(bytes.ToLower(text), []byte("e"))
+	digits := text
+	if i := bytes.IndexAny(text, "eE"); i >= 0 {
+		digits = text[:i]
+	}
 	underflows := score == 0 && bytes.ContainsAny(digits, "123456789")
-	return score, err == nil && !math.IsNaN(score) && !underflows && !bytes.ContainsAny(digits, "x_")
+	return score, err == nil && !math.IsNaN(score) && !underflows && !bytes.ContainsAny(digits, "xX_")
 }
 
 // parseTiny reads what AppendScore writes for a denormal number. strconv takes 30 µs for one, and every keeper reads each score.
@@ -42,6 +47,8 @@ func parseTiny(text []byte) (score float64, ok bool) {
 func AppendScore(b []byte, score float64) []byte {
 	if size := math.Abs(score); size == 0 {
 		return append(b, '0')
+	} else if size < 1<<53 && size == math.Trunc(size) {
+		return strconv.AppendInt(b, int64(score), 10)
 	} else if size < 1e-17 || size >= 1<<63 {
 		return strconv.AppendFloat(b, score, 'g', -1, 64)
 	}

@@ -39,6 +39,11 @@ func (s State) context() []frontier.Dot {
 // IsZero reports whether the key was never written.
 func (s State) IsZero() bool { return len(s.context()) == 0 }
 
+// Is reports whether s and t are in the same memory, and not only equal.
+func (s State) Is(t State) bool {
+	return s.dots == t.dots && len(s.siblings) == len(t.siblings) && (len(s.siblings) == 0 || &s.siblings[0] == &t.siblings[0])
+}
+
 // String is as for a Sibling.
 func (s State) String() string { return fmt.Sprint(s.context(), s.siblings) }
 

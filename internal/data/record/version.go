@@ -62,6 +62,9 @@ func (s State) SameVersion(t State) bool {
 		x, y := a.life.orNone().end, b.life.orNone().end
 		return a.Dot == b.Dot && x.marks == y.marks && x.deadline == y.deadline && x.decidingNotice() == y.decidingNotice()
 	}
+	if a, b := s.onlyHead(), t.onlyHead(); a != nil && b != nil && readWord(a).step != readWord(b).step {
+		return false
+	}
 	return s.Version() == t.Version()
 }
 

@@ -6,9 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/session"
@@ -100,93 +97,6 @@ func BenchmarkCommands(b *testing.B) {
 			})
 		}
 	}
-}
-
-// BenchmarkWrites splits a host's processor time for one command into ordering and applying. The keys fit the processor's cache.
-func BenchmarkWrites(b *testing.B) {
-	const keys, perBatch = 128, 64
-	rng, value := rand.New(rand.NewPCG(1, 1)), []byte("0123456789abcdef")
-	rows := func(t record.Type, kind record.Kind, key []byte, count int) []record.Op {
-		ops := []record.Op{record.OpenOp(t, key, count)}
-		for i := range count {
-			name := fmt.Sprint("field", (rng.IntN(10/count)*count+i)%10)
-			ops = append(ops, record.Op{Kind: kind, Key: record.AppendRowKey(nil, t, key, name), Value: fmt.Append(nil, rng.IntN(1e9)), Delta: 1})
-		}
-		return ops
-	}
-	count := func(key []byte) []record.Op { return []record.Op{{Kind: record.Incr, Key: key, Delta: 1}} }
-	countField := func(key []byte) []record.Op { return rows(record.TypeHash, record.Incr, key, 1) }
-	lowest := func(key []byte) record.Op {
-		q := collection.Query{Type: record.TypeSortedSet, Keys: [][]byte{key}, By: collection.Rank, Gives: collection.Values}
-		return record.Op{Kind: record.Remove, Key: key, Value: q.Append(nil), WantOld: true}
-	}
-	for _, c := range []struct {
-		name       string
-		endedLives int // of each key, that no roll call has let go
-		ops        func(key []byte) []record.Op
-	}{
-		{"SET", 0, func(key []byte) []record.Op { return []record.Op{{Key: key, Value: value}} }},
-		{"INCR", 0, count},
-		{"limiter", 2, count},
-		{"limiter", 20, count},
-		{"HSET", 0, func(key []byte) []record.Op { return rows(record.TypeHash, record.Set, key, 1) }},
-		{"HSET of 10", 0, func(key []byte) []record.Op { return rows(record.TypeHash, record.Set, key, 10) }},
-		{"hash limiter", 2, countField},
-		{"hash limiter", 20, countField},
-		{"ZADD", 0, func(key []byte) []record.Op { return rows(record.TypeSortedSet, record.SetScore, key, 1) }},
-		{"ZADD and ZPOPMIN", 0, func(key []byte) []record.Op {
-			return append(rows(record.TypeSortedSet, record.SetScore, key, 1), lowest(key))
-		}},
-		{"XADD", 0, func(key []byte) []record.Op { return []record.Op{streamOp(fmt.Sprintf("XADD %s * what fire", key))} }},
-		{"XADD MAXLEN", 0, func(key []byte) []record.Op {
-			return []record.Op{streamOp(fmt.Sprintf("XADD %s MAXLEN ~ 100 * what fire", key))}
-		}},
-	} {
-		b.Run(fmt.Sprint(c.name, "/ended=", c.endedLives), func(b *testing.B) {
-			s := newSite(1, new(int64(1e12)))
-			s.Roll = wholeMesh{}
-			for i := 0; i < keys && c.endedLives > 0; i++ {
-				key := fmt.Append(nil, "key:", i)
-				for range c.endedLives {
-					s.do(append(c.ops(key), record.Op{Kind: record.Expire, Key: key, Timing: record.After, Delta: 1})...)
-				}
-				s.do(append(c.ops(key), inAnHour(record.Op{Kind: record.Expire, Key: key}))...)
-			}
-			bundles := make([]bundle, 64)
-			for i := range bundles {
-				requests := make([][]record.Op, perBatch)
-				for j := range requests {
-					requests[j] = c.ops(fmt.Append(nil, "key:", rng.IntN(keys)))
-					requests[j][0].Turn = session.Turn{At: *s.stamp, Ceiling: *s.stamp + 1800, Life: 2400, Author: 7}
-				}
-				bundles[i], _ = readBundle(wire.NewReader(encodeBundle(1, requests...)))
-			}
-			var ordering, applying time.Duration
-			size, commands := 0, 0
-			b.ReportAllocs()
-			for b.ResetTimer(); commands < b.N; commands += perBatch {
-				u, start := bundles[commands/perBatch%len(bundles)], processorTime()
-				u.first = s.taken[1] + 1
-				for s.begin(*s.stamp); len(u.requests) > 0; {
-					s.orderNext(&u)
-				}
-				batch, _ := s.finish()
-				ordered := processorTime()
-				s.store.Apply(batch)
-				s.Applied(batch)
-				ordering, applying, size = ordering+ordered-start, applying+processorTime()-ordered, size+len(batch.Data)
-			}
-			b.ReportMetric(float64(ordering)/float64(commands), "order-ns/op")
-			b.ReportMetric(float64(applying)/float64(commands), "apply-ns/op")
-			b.ReportMetric(float64(size)/float64(commands), "feed-B/op")
-		})
-	}
-}
-
-func processorTime() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // every Linux has it
-	return time.Duration(now.Nano())
 }
 
 func inAnHour(op record.Op) record.Op {

@@ -16,9 +16,17 @@ func (s *sequencer) living(st *step) record.State {
 		}
 	}
 	if state.HasHead() {
-		return s.overHead(st, state.Clone())
+		return s.overHead(st, s.ownHead(st.op.Key, state))
 	}
 	return state
+}
+
+// ownHead is the latest state of a key with a head, in memory that is not used again. A pending one is in that already.
+func (s *sequencer) ownHead(key []byte, latest record.State) record.State {
+	if pending := s.pending.get(key); pending.Covers(latest) {
+		return pending
+	}
+	return latest.Clone()
 }
 
 // livingCopy is living, in memory of its own. A state with a head is in that already.

@@ -11,6 +11,21 @@ import (
 
 // These steps work on a collection as a whole. Each writes only its head, but for a DEL after a merge was cut short.
 
+// A lastHead spares the later steps of a command the reading of its head.
+type lastHead struct {
+	state record.State
+	head  record.Head
+}
+
+// of takes a state that is not on loan. Its result is valid until the next call.
+func (l *lastHead) of(state record.State) *record.Head {
+	if !state.Is(l.state) || state.IsZero() {
+		l.state = state
+		l.head.Read(state)
+	}
+	return &l.head
+}
+
 // overHead is the state of a key with a head, as a step may use it: it says which lives have a member, and which have ended.
 // Every op on such a key passes here. It leaves the head in s.livingHead.
 func (s *sequencer) overHead(st *step, state record.State) record.State {
@@ -40,7 +55,7 @@ func (s *sequencer) noteReadsOfPart(st *step, state record.State) {
 // withMembers first logs which lives have a member, if a merge has left the head wrong about that.
 func (s *sequencer) withMembers(st *step, state record.State) record.State {
 	key, head := st.op.Key, &s.livingHead
-	if head.Read(state); head.Candidates() == 0 {
+	if *head = *s.heads.of(state); head.Candidates() == 0 {
 		return state
 	}
 	// A word that is sure holds, even against rows that a merge has yet to remove. A chore checks it once all have come.

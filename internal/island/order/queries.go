@@ -40,10 +40,12 @@ func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 			s.indexes = map[string]*draftIndex{}
 		}
 		s.indexes[string(key)] = d
+	} else if d.next == s.pending.next && d.head.Is(head) && len(head.Live) > 0 {
+		return d
 	}
-	prefix := record.AppendRowKey(nil, head.Type, key, "")
+	prefix := record.AppendRowKey(make([]byte, 0, 64), head.Type, key, "")
 	switch change := head.Since(&d.head, d.Lives()); {
-	case change == record.AllGone, len(head.Live.Intersect(d.head.Past())) == 0:
+	case change == record.AllGone, !d.head.Past().Covers(head.Live) && len(head.Live.Intersect(d.head.Past())) == 0, len(head.Live) == 0:
 		d.Index, d.partial = new(collection.Index), false
 	case change == record.Shrunk && d.Len() <= MaxMovedMembers:
 		for name := range d.Clone().From("") {
@@ -64,7 +66,7 @@ func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 
 func (s *sequencer) follow(d *draftIndex, head *record.Head, row []byte, nameAt int) {
 	var births [2]frontier.Dot
-	v := head.Judge(head.Type, s.Latest(row), births[:0])
+	v := head.Judge(head.Type, s.state(&step{op: record.Op{Key: row}}), births[:0])
 	d.Follow(head.Type, row[nameAt:], v.Value, v.Shows, v.Lives...)
 }
 
@@ -84,8 +86,13 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 	most := s.spareWork(each)
 	budget := collection.Budget{Work: most, Bytes: bytes, Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
 	found := q.Run(&budget, func(key []byte) (v collection.View) {
-		state := s.Latest(key)
-		head := state.Head()
+		state := s.state(&step{op: record.Op{Key: key}})
+		if state.HasHead() {
+			state = s.ownHead(key, state)
+		} else {
+			state = state.Clone()
+		}
+		head := *s.heads.of(state)
 		value, exists := state.Value(nil)
 		if v.Exists = exists; !head.Exists {
 			v.ValueBytes = len(value)

@@ -36,7 +36,8 @@ type editing struct {
 type openRow struct {
 	key          []byte
 	hadValue     bool // for an increment
-	hides        bool // and only then are there these two
+	lent         bool // shown is all of it, and is still what the last call of state has given
+	hides        bool // and only then is there whole
 	whole, shown record.State
 }
 
@@ -178,7 +179,7 @@ func (s *sequencer) runOnRivals(st *step, o *opened) record.Result {
 	}
 	row, dot, several, stamp := s.state(st), s.builder.Next(), st.op.Several, s.turns.stamp
 	counts := st.op.Kind.Adds() || st.op.Kind == record.Uncount
-	if o.row = (openRow{key: st.op.Key}); o.head.Hides(o.kind, row) || counts && row.HasTomb() {
+	if o.row = (openRow{key: st.op.Key, lent: !st.carries, shown: row}); o.head.Hides(o.kind, row) || counts && row.HasTomb() {
 		row = row.Clone()
 		o.row = openRow{key: st.op.Key, hides: true, whole: row, shown: o.head.Shown(o.kind, row)}
 	}

@@ -27,7 +27,8 @@ type ScriptCall struct {
 const busy = record.Skipped
 
 // script runs a Script. The steps before it have left its keys among the pending states, with all that the request carried.
-func (s *sequencer) script(st *step) record.Result {
+func (s *sequencer) script(given *step) record.Result {
+	st := new(*given) // see keepStep
 	at := len(s.results)
 	declared := s.request[at-int(min(uint64(st.op.Delta), uint64(at))) : at]
 	call := ScriptCall{Value: st.op.Value, ReadOnly: st.op.Cond != record.Derived, Now: s.clock.Now, Seed: uint64(s.next.Origin) + s.builder.Next().Seq, Limit: MaxScriptSteps}

@@ -36,6 +36,7 @@ type sequencer struct {
 	opened  opened
 	// livingHead is that of the last key with a head that living has given.
 	livingHead record.Head
+	heads      lastHead
 	indexes    map[string]*draftIndex
 	fetches    fetches
 	showing    showing
@@ -105,13 +106,14 @@ type sequencer struct {
 	fences       bool   // some request may be fenced
 
 	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
-	steps     []step
-	keys      [][]byte
-	results   []record.Result
-	loan      store.Loan
-	claiming  record.Claiming
-	mayTurnUp func(record.Claim) bool
-	edited    step // what the last edit has become
+	steps      []step
+	keys       [][]byte
+	results    []record.Result
+	loan       store.Loan
+	claiming   record.Claiming
+	mayTurnUp  func(record.Claim) bool
+	edited     step // what the last edit has become
+	streamStep step // see keepStep
 }
 
 func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
@@ -424,6 +426,7 @@ func (s *sequencer) write(by record.Writer) record.Write {
 func (s *sequencer) add(key []byte, state record.State, hidden []record.Sibling) {
 	if s.opened.row.is(key) {
 		state, hidden = s.wholeRow(state, hidden)
+		s.opened.row.lent = false
 	}
 	dot := s.builder.Next()
 	s.drafts.add(key, hidden, dot.Seq)
@@ -441,9 +444,11 @@ func (s *sequencer) add(key []byte, state record.State, hidden []record.Sibling)
 
 // state is valid until the next call.
 func (s *sequencer) state(st *step) record.State {
-	if row := &s.opened.row; row.hides && row.is(st.op.Key) {
+	row := &s.opened.row
+	if (row.hides || row.lent && !st.carries) && row.is(st.op.Key) {
 		return row.shown
 	}
+	row.lent = false
 	var carried record.State
 	if st.carries {
 		carried = st.carried

@@ -88,7 +88,7 @@ func (s *sequencer) runOnStock(st *step) record.Result {
 	} else if state.UnitsInDoubt() > 0 && s.Stocks.InDoubt(state) == 0 {
 		write = state.Confirmed
 	}
-	next, hidden, written := write(ledger, &st.op, w)
+	next, hidden, written := write(ledger, new(st.op), w) // see keepStep
 	if s.addValue(st.op.Key, next, s.unaged(state, hidden)); st.op.Kind == record.Reclaim {
 		written.Number = result.Number
 	}

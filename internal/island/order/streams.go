@@ -24,7 +24,8 @@ const maxStreamEnds = 1 << 12
 const laneTime = 5 * time.Second
 
 // runOnStream runs an AddEntry or an OnStream.
-func (s *sequencer) runOnStream(st *step) record.Result {
+func (s *sequencer) runOnStream(given *step) record.Result {
+	st := s.keepStep(given)
 	end, isWhole := s.streamEnds[string(st.op.Key)], true
 	result, outcome := s.inStream(st, func(o *opened) *stream.Outcome {
 		if st.op.Kind == record.AddEntry && end != nil && (st.holding == nil || len(s.missedBy(st.holding, o.head.Live)) == 0) && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
@@ -57,6 +58,12 @@ func (s *sequencer) runOnStream(st *step) record.Result {
 	return result
 }
 
+// keepStep gives a copy that a stream's callbacks may hold. If they held a caller's own, every step would be on the heap.
+func (s *sequencer) keepStep(st *step) *step {
+	s.streamStep = *st
+	return &s.streamStep
+}
+
 // showEntries takes those that a group has given out.
 func (s *sequencer) showEntries(st *step, ids []stream.ID) {
 	if len(ids) == 0 {
@@ -68,7 +75,8 @@ func (s *sequencer) showEntries(st *step, ids []stream.ID) {
 	}
 }
 
-func (s *sequencer) tendStream(st *step) record.Result {
+func (s *sequencer) tendStream(given *step) record.Result {
+	st := s.keepStep(given)
 	result, _ := s.inStream(st, func(o *opened) *stream.Outcome {
 		v, rows := s.rowsOf(st, o.head)
 		outcome, _ := v.Tend(rows, s.turns.under)
@@ -120,7 +128,7 @@ func (s *sequencer) endingRuns(st *step, head *record.Head) *record.Head {
 	if head.Type != record.TypeStream || !head.Exists || s.wholeness(key, head) != whole {
 		return head
 	}
-	v := s.viewOfStream(st, head, s.draftOf(key, head), whole)
+	v := s.viewOfStream(key, false, head, s.draftOf(key, head), whole)
 	ends := stream.RunEnds(v.Stream(key, &collection.Budget{Work: collection.MaxWork}, s.clock.Now))
 	return head.EndingRuns(ends, func(at int64) bool { return !s.Roll.MayTurnUp(0, at) })
 }
@@ -131,7 +139,7 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	if head.Exists {
 		draft, w = s.draftOf(key, &head), s.wholeness(key, &head)
 	}
-	v := s.viewOfStream(st, &head, draft, w)
+	v := s.viewOfStream(key, w == merging && st.op.Kind == record.OnStream, &head, draft, w)
 	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(streamSteps), Bytes: MaxToldBytes - s.told, Here: s.Roll.Here}, s.clock.Now)
 	if st.op.Kind == record.OnStream { // the later of two islands' deliveries wins, and that must be the session's next
 		rows.Now -= s.turns.pastTop(key)
@@ -246,8 +254,9 @@ func (s *sequencer) birthOfEntry(key []byte, row string) frontier.Dot {
 	return s.state(&step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeStream, key, entry)}}).Birth()
 }
 
-func (s *sequencer) viewOfStream(st *step, head *record.Head, draft *draftIndex, w wholeness) *collection.View {
-	key, row := st.op.Key, new(step)
+// viewOfStream may ask for the rows of groups ahead of a merge; see usesGroup.
+func (s *sequencer) viewOfStream(key []byte, asksForGroups bool, head *record.Head, draft *draftIndex, w wholeness) *collection.View {
+	row := new(step)
 	state := func(name string, complete bool) record.State {
 		if row.op.Key, row.carries = record.AppendRowKey(row.op.Key[:0], record.TypeStream, key, name), false; complete {
 			s.completeRow(row, head)
@@ -257,7 +266,7 @@ func (s *sequencer) viewOfStream(st *step, head *record.Head, draft *draftIndex,
 	v := &collection.View{Exists: head.Exists, Index: draft.Index, Head: head}
 	v.Row = func(name string) record.State { return state(name, false) }
 	v.Value = func(name string) ([]byte, bool) {
-		return head.Shown(record.TypeStream, state(name, w == merging && usesGroup(st, name))).Value(nil)
+		return head.Shown(record.TypeStream, state(name, asksForGroups && stream.IsGroups(name))).Value(nil)
 	}
 	if w != whole {
 		v.Lacks = lacksAnyOf(s.unindexed(key, head, draft))

@@ -38,6 +38,7 @@ type collections struct {
 	coder  record.Coder
 	key    []byte
 	births []frontier.Dot
+	joined [groupSize]joinedRow
 }
 
 // members is what is known of the rows under one key.
@@ -165,27 +166,36 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 	row := s.states.cell(*slot).row()
 	state, _ := s.states.decode(&s.collections.coder, rest)
 	if !isRow {
-		s.collections.owners.add(row)
-		m := s.change(e.Key, func(m *members) { s.followHead(m, state) })
-		if s.states.idle.note(row, m.misstated || m.head.MayBeIdle()); m.suspected() {
-			s.states.suspects.add(row)
-		}
+		s.noteHead(s.change(e.Key, func(m *members) { s.followHead(m, state) }), row)
 		return
 	}
 	changed, owner := s.states.log.rowChanged, record.Owner(e.Key)
-	if changed && state.NamesBirth() {
-		s.collections.unseenMade++
-	}
 	hadBuried := false
 	m := s.change(owner, func(m *members) {
 		hadBuried = m.extras != nil && m.buried.Len() > 0
-		s.noteLateRow(m, e.Key, state)
+		s.noteRow(m, e.Key, state)
 		s.judge(m, row, e.Key, state, changed)
 	})
 	if changed && (m.misstated || hadBuried && m.head.MayBeIdle()) {
 		if slot, _ := s.states.find(s.states.hash(owner), owner); slot != nil {
 			s.states.idle.note(s.states.cell(*slot).row(), true)
 		}
+	}
+}
+
+// noteRow comes straight after the join of a row.
+func (s *Store) noteRow(m *members, key []byte, state record.State) {
+	if s.states.log.rowChanged && state.NamesBirth() {
+		s.collections.unseenMade++
+	}
+	s.noteLateRow(m, key, state)
+}
+
+// noteHead ends the following of an entry for the head in a row.
+func (s *Store) noteHead(m *members, row int) {
+	s.collections.owners.add(row)
+	if s.states.idle.note(row, m.misstated || m.head.MayBeIdle()); m.suspected() {
+		s.states.suspects.add(row)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 )
 
 // A collection's members take about 700 bytes before the first name, and all of that follows from the states. So a small one that
-// nobody has written lately is packed: it keeps only a chain through its rows. A read works its members out anew, and a write unpacks it.
+// nobody has written lately is packed: it keeps only a chain through its rows. A read works its members out anew, and a second write in a short time unpacks it.
 type packed struct {
 	heads rowSet
 	count int
@@ -14,6 +14,13 @@ type packed struct {
 
 	// queue has the small collections that are not packed, by the time of their first write since. It may have some that have grown, or gone.
 	queue []*members
+
+	written rowSet // the heads of the last few that were written while they were packed
+	writes  int
+
+	// Memory for such a write.
+	edited   members
+	nextHead record.Head
 }
 
 const (
@@ -40,6 +47,28 @@ func (p *packed) setLink(row int, to uint32) {
 	*p.link(row) = to
 }
 
+func (p *packed) setChain(head int, rows []int) {
+	last := head
+	for _, row := range rows {
+		p.setLink(last, uint32(row)+1)
+		last = row
+	}
+	p.setLink(last, 0)
+}
+
+// noteWrite reports whether a collection has had another among about so many.
+func (p *packed) noteWrite(head, among int) (again bool) {
+	if p.writes++; p.writes > among {
+		clear(p.written)
+		p.writes = 0
+	}
+	again = p.written.has(head)
+	p.written.add(head)
+	return again
+}
+
+func (s *Store) mostUnpacked() int { return leastUnpacked + s.states.rows.kept()/rowsPerUnpacked }
+
 // rowsUnder yields those of the packed collection whose head is in a row.
 func (p *packed) rowsUnder(head int) func(yield func(row int) bool) {
 	return func(yield func(int) bool) {
@@ -64,7 +93,7 @@ func (c *collections) noteUnpacked(m *members) {
 // packOldest must not come between a join and its follow.
 func (s *Store) packOldest() {
 	c, p := &s.collections, &s.collections.packed
-	for len(p.queue) > leastUnpacked+s.states.rows.kept()/rowsPerUnpacked {
+	for len(p.queue) > s.mostUnpacked() {
 		m := p.queue[0]
 		p.queue[0], p.queue, m.queued = nil, p.queue[1:], false
 		if c.byKey[m.key] == m && c.mayPack(m) {
@@ -77,14 +106,13 @@ func (s *Store) pack(m *members) {
 	c, p := &s.collections, &s.collections.packed
 	owner := []byte(m.key)
 	head, _ := s.states.rowOf(s.states.hash(owner), owner)
-	last := head
+	chain := make([]int, 0, mostPacked)
 	for name := range m.shown.From("") {
 		c.key = record.AppendRowKey(c.key[:0], m.head.Type, owner, name)
 		row, _ := s.states.rowOf(s.states.hash(c.key), c.key)
-		p.setLink(last, uint32(row)+1)
-		last = row
+		chain = append(chain, row)
 	}
-	p.setLink(last, 0)
+	p.setChain(head, chain)
 	p.heads.add(head)
 	p.count, c.bytes = p.count+1, c.bytes-m.bytes()
 	delete(c.byKey, m.key)
@@ -114,25 +142,29 @@ func (s *Store) membersOf(key []byte) *members {
 }
 
 func (s *Store) readPacked(key []byte, head int) *members {
+	m := &members{key: string(key)}
+	s.states.show(key, m.head.Read)
+	s.readChain(m, head, nil)
+	return m
+}
+
+// readChain gives m the members in its chain, but for some rows.
+func (s *Store) readChain(m *members, head int, but []joinedRow) {
 	t, coder := &s.states, cellReaders.Get().(*record.Coder)
 	defer cellReaders.Put(coder)
-	read := func(row int) (splitKey, record.State) {
-		key, rest := t.key(t.cell(t.rows.at(row).at))
-		state, _ := t.decode(coder, rest)
-		return key, state
-	}
-	_, state := read(head)
-	m := &members{key: string(key), head: state.Head()}
 	var v record.Judgement
 	room := make([]byte, 0, 128)
 	for row := range s.collections.packed.rowsUnder(head) {
-		rowKey, state := read(row)
+		if hasRow(but, row) {
+			continue
+		}
+		rowKey, rest := t.key(t.cell(t.rows.at(row).at))
+		state, _ := t.decode(coder, rest)
 		kind, _, name := record.SplitRowKey(rowKey.append(room))
 		v = m.head.Judge(kind, state, v.Lives[:0])
 		m.shown.Follow(kind, name, v.Value, v.Shows, v.Lives...)
 	}
 	coder.Known = nil // or the pool would keep a page alive
-	return m
 }
 
 // unpack must come before the join of any key, while some collection is packed.
@@ -142,9 +174,22 @@ func (s *Store) unpack(hash uint64, key []byte) {
 		hash = s.states.hash(key)
 	}
 	if head, ok := s.packedAt(hash, key); ok {
-		c, m := &s.collections, s.readPacked(key, head)
-		c.packed.heads.remove(head)
-		c.byKey[m.key], c.bytes, c.packed.count = m, c.bytes+m.bytes(), c.packed.count-1
-		c.noteUnpacked(m)
+		s.collections.addUnpacked(s.readPacked(key, head), head)
 	}
+}
+
+// unpackBut is unpack after the join of a command, by the head from before that. The command's rows must then be judged.
+func (s *Store) unpackBut(key []byte, before *record.Head, head int, rows []joinedRow) {
+	m := &members{key: string(key), head: *before}
+	s.readChain(m, head, rows)
+	for _, j := range rows {
+		s.collections.listed.remove(j.row)
+	}
+	s.collections.addUnpacked(m, head)
+}
+
+func (c *collections) addUnpacked(m *members, head int) {
+	c.packed.heads.remove(head)
+	c.byKey[m.key], c.bytes, c.packed.count = m, c.bytes+m.bytes(), c.packed.count-1
+	c.noteUnpacked(m)
 }

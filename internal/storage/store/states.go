@@ -40,9 +40,10 @@ type states struct {
 	deadlines deadlines
 	idle      idleKeys
 
-	members     rowSet // the rows that are members of collections. No listing has them
-	liveMembers int    // their part of live
-	changedRow  int    // by the last join that changed any, or -1 if its key was new
+	members     rowSet    // the rows that are members of collections. No listing has them
+	liveMembers int       // their part of live
+	changedRow  int       // by the last join that changed any, or -1 if its key was new
+	joined      joinedRow // by the last join, with no key. Its row is -1 if that changed nothing
 
 	markers, unused         rowSet // rows whose keys have no value; rows with no key
 	reused                  rowSet // have got another key since Sort last looked; it clears this under a read lock and its own
@@ -322,6 +323,7 @@ func (t *states) insert(hash uint64, key []byte, s record.State, now generation)
 
 // note keeps what queries need to know of a change.
 func (t *states) note(row int, before, after record.State) {
+	t.joined.row, t.joined.state = row, after
 	if t.changedRow = row; before.IsZero() {
 		t.changedRow = -1
 	}

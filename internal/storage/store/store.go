@@ -145,40 +145,53 @@ func (s *Store) joinLocked(group []record.Entry) {
 	}
 	s.states.leads.raiseAll(digests[:len(group)], stamps[:])
 	s.states.prefetch(hashes[:len(group)], true)
-	for i := range group {
+	for i, looked := 0, 0; i < len(group); i++ {
 		e := &group[i]
+		inCollection := record.IsRow(e.Key) || e.State.HasHead()
+		if inCollection && i >= looked {
+			n, is := commandAt(group[i:])
+			if looked = i + n; is && s.joinCommand(group[i:looked], hashes[i:looked], digests[i:looked]) {
+				i = looked - 1
+				continue
+			}
+		}
 		if s.collections.packed.count > 0 {
 			s.unpack(hashes[i], e.Key)
 		}
-		var losing []record.Sibling
-		fillsCut := s.history.orphans.fillsCut(e.State)
-		if fillsCut {
-			losing = s.losersOf(e.Key, s.states.state(e.Key))
-		}
-		mayLose := s.mayHideLoser(e.Key) || e.State.Forked() && !record.IsRow(e.Key)
-		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, mayLose, func(before, after record.State) {
-			s.history.catchOrphans(e, s.shown(e.Key, before), after)
-			s.catchLost(e, before, after)
-		})
-		if fillsCut {
-			s.history.orphans.noteNewLosers(losing, s.losersOf(e.Key, s.states.state(e.Key)))
-		}
-		for _, loser := range outlived {
-			s.history.orphans.catch(e.Key, loser)
-			s.states.suspect(hashes[i], e.Key)
-		}
-		losers := s.history.entries
-		for j := range e.Hidden {
-			s.history.add(e.Key, &e.Hidden[j], e.Dot)
-		}
-		if s.history.entries > losers {
-			s.states.suspect(hashes[i], e.Key)
-		}
-		if len(s.collections.byKey) > 0 || record.IsRow(e.Key) || e.State.HasHead() {
+		if s.joinEntry(e, hashes[i], digests[i]); inCollection || len(s.collections.byKey) > 0 {
 			s.follow(hashes[i], e)
 		}
 	}
 	s.packOldest()
+}
+
+// joinEntry leaves the collections' indexes to its caller.
+func (s *Store) joinEntry(e *record.Entry, hash uint64, digest record.Digest) {
+	s.states.joined.row = -1
+	var losing []record.Sibling
+	fillsCut := s.history.orphans.fillsCut(e.State)
+	if fillsCut {
+		losing = s.losersOf(e.Key, s.states.state(e.Key))
+	}
+	mayLose := s.mayHideLoser(e.Key) || e.State.Forked() && !record.IsRow(e.Key)
+	outlived := s.states.join(hash, digest, e.Key, e.State, &s.history.floors, s.marks.now, mayLose, func(before, after record.State) {
+		s.history.catchOrphans(e, s.shown(e.Key, before), after)
+		s.catchLost(e, before, after)
+	})
+	if fillsCut {
+		s.history.orphans.noteNewLosers(losing, s.losersOf(e.Key, s.states.state(e.Key)))
+	}
+	for _, loser := range outlived {
+		s.history.orphans.catch(e.Key, loser)
+		s.states.suspect(hash, e.Key)
+	}
+	losers := s.history.entries
+	for j := range e.Hidden {
+		s.history.add(e.Key, &e.Hidden[j], e.Dot)
+	}
+	if s.history.entries > losers {
+		s.states.suspect(hash, e.Key)
+	}
 }
 
 // Mark notes that all in the store so far came from records in seen. An Export to

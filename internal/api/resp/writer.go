@@ -111,7 +111,14 @@ func bulk[T []byte | string](w *Writer, v T) {
 }
 
 func (w *Writer) number(mark byte, n int64) {
-	w.Buf = append(strconv.AppendInt(append(w.Buf, mark), n, 10), '\r', '\n')
+	switch { // most are short lengths
+	case uint64(n) < 10:
+		w.Buf = append(w.Buf, mark, '0'+byte(n), '\r', '\n')
+	case uint64(n) < 100:
+		w.Buf = append(w.Buf, mark, '0'+byte(n/10), '0'+byte(n%10), '\r', '\n')
+	default:
+		w.Buf = append(strconv.AppendInt(append(w.Buf, mark), n, 10), '\r', '\n')
+	}
 }
 
 // line blanks line breaks, so text that quotes a client cannot forge a reply.

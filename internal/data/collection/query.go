@@ -3,6 +3,8 @@ package collection
 import (
 	"math"
 	"math/bits"
+	"slices"
+	"strings"
 
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
@@ -185,9 +187,12 @@ func (f *Found) Append(b []byte) []byte {
 		return b
 	}
 	b = wire.AppendBytes(wire.AppendInt(wire.AppendBool(append(b, byte(f.Status)), f.Exists), f.Count), f.Next)
-	return wire.AppendList(b, f.Members, func(m Member, b []byte) []byte {
-		return wire.AppendBool(appendFloat(m.Distance, appendFloat(m.Score, wire.AppendBytes(wire.AppendBytes(b, m.Name), m.Value))), m.Missing)
-	})
+	b = wire.AppendUint(slices.Grow(b, f.Size()), uint64(len(f.Members)))
+	for i := range f.Members {
+		m := &f.Members[i]
+		b = wire.AppendBool(appendFloat(m.Distance, appendFloat(m.Score, wire.AppendBytes(wire.AppendBytes(b, m.Name), m.Value))), m.Missing)
+	}
+	return b
 }
 
 // ReadFound reads what Append wrote. The values point into r's bytes.
@@ -199,7 +204,19 @@ func ReadFound(r *wire.Reader) *Found {
 	if next := r.Bytes(); len(next) > 0 { // no later page can start with the empty name
 		f.Next = next
 	}
-	f.Members = wire.ReadList(r, func(r *wire.Reader) Member { return Member{r.Text(), r.Bytes(), readFloat(r), readFloat(r), r.Bool()} })
+	const leastBytes, namesRoom = 5, 4 << 10
+	count := r.Count()
+	f.Members = slices.Grow(f.Members, min(count, r.Len()/leastBytes))
+	var names strings.Builder // many share an allocation
+	for ; count > 0 && r.Err() == nil; count-- {
+		name := r.Bytes()
+		if names.Cap()-names.Len() < len(name) {
+			names.Reset()
+			names.Grow(max(len(name), min(count*len(name), namesRoom)))
+		}
+		names.Write(name)
+		f.Members = append(f.Members, Member{names.String()[names.Len()-len(name):], r.Bytes(), readFloat(r), readFloat(r), r.Bool()})
+	}
 	return f
 }
 

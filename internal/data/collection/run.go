@@ -48,6 +48,7 @@ type run struct {
 	*Budget
 	view  View
 	found Found
+	room  []byte // for the next values
 
 	streamGave bool
 }
@@ -180,9 +181,22 @@ func (r *run) give(m scored) bool {
 	member := Member{Name: m.name, Score: m.score}
 	if r.Gives == Values && r.Type.HasValues() {
 		value, _ := r.view.Value(m.name)
-		member.Value = bytes.Clone(value)
+		member.Value = r.keep(value)
 	}
 	return r.add(member)
+}
+
+// keep copies a value. Those of many members share an allocation.
+func (r *run) keep(value []byte) []byte {
+	const mostRoom = 16 << 10
+	if len(value) == 0 {
+		return bytes.Clone(value)
+	} else if toCome := cap(r.found.Members) - len(r.found.Members); len(value) > len(r.room) {
+		r.room = make([]byte, max(len(value), min(toCome*len(value), mostRoom)))
+	}
+	kept := r.room[:copy(r.room, value):len(value)]
+	r.room = r.room[len(value):]
+	return kept
 }
 
 func (r *run) add(m Member) bool {

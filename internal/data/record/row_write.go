@@ -12,8 +12,11 @@ import (
 
 // Hides reports whether Shown may differ from the row.
 func (h *Head) Hides(t Type, row State) bool {
-	return len(h.pins)+len(h.before.renewed) > 0 || len(h.Shown(t, row).siblings) < len(row.siblings)
+	return h.Rewrites() || len(h.Shown(t, row).siblings) < len(row.siblings)
 }
+
+// Rewrites reports whether Shown may change a cell that it keeps.
+func (h *Head) Rewrites() bool { return len(h.pins)+len(h.before.renewed) > 0 }
 
 // HasTomb reports whether a row has the removal of its member, which Rejoined may keep.
 func (s State) HasTomb() bool {

@@ -102,9 +102,11 @@ func (a ID) name() string {
 	}
 	var name [nameBytes]byte
 	fill := func(digits []byte, n uint64) {
-		for i := len(digits) - 1; i >= 0; i, n = i-1, n/10 {
-			digits[i] = '0' + byte(n%10)
+		for i := len(digits) - 1; i > 0; i, n = i-2, n/100 { // both widths are odd
+			pair := byte(n % 100)
+			digits[i-1], digits[i] = '0'+pair/10, '0'+pair%10
 		}
+		digits[0] = '0' + byte(n)
 	}
 	fill(name[:timeDigits], a.ms)
 	name[timeDigits] = '-'
@@ -117,8 +119,25 @@ func (a ID) Row() string { return a.name() }
 
 // named is the reverse of name. It gives 0-0 for any other text.
 func named(name string) ID {
+	if len(name) == nameBytes && name[timeDigits] == '-' {
+		ms, msOK := fromDigits(name[:timeDigits])
+		if seq, seqOK := fromDigits(name[timeDigits+1:]); msOK && seqOK {
+			return ID{ms, seq}
+		}
+	}
 	id, _ := parseID(name, 0)
 	return id
+}
+
+// fromDigits takes up to 19, which cannot overflow. It is several times as fast as strconv, and each step along a stream needs it.
+func fromDigits(digits string) (n uint64, ok bool) {
+	for _, c := range []byte(digits) {
+		if c -= '0'; c > 9 {
+			return 0, false
+		}
+		n = n*10 + uint64(c)
+	}
+	return n, true
 }
 
 // parseID takes seq for one that is left out.

@@ -51,6 +51,7 @@ func (r *Reply) Word(out *resp.Writer) {
 		out.Error(r.Refusal)
 		return
 	}
+	fields := make([][]byte, 0, 8)
 	for in := wire.NewReader(r.body); in.Len() > 0 && in.Err() == nil; {
 		switch in.Byte() {
 		case textItem:
@@ -68,7 +69,7 @@ func (r *Reply) Word(out *resp.Writer) {
 		case mapItem:
 			out.Map(int(in.Uint()))
 		case fieldsItem:
-			fields := Unpack(in.Bytes())
+			fields = unpackInto(fields[:0], in.Bytes())
 			out.Array(len(fields))
 			for _, field := range fields {
 				out.Bulk(field)

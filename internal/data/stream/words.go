@@ -21,8 +21,9 @@ func Pack[T []byte | string](words ...T) []byte {
 
 // Unpack is the reverse of Pack, and gives nil for any other text. The words point into it.
 // The last space may be missing, as after a spreadsheet has trimmed it.
-func Unpack(text []byte) [][]byte {
-	words := make([][]byte, 0, 8)
+func Unpack(text []byte) [][]byte { return unpackInto(make([][]byte, 0, 8), text) }
+
+func unpackInto(words [][]byte, text []byte) [][]byte {
 	for len(text) > 0 {
 		digits, rest, _ := bytes.Cut(text, []byte(":"))
 		size, err := strconv.ParseUint(string(digits), 10, 32)

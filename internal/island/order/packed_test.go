@@ -3,6 +3,7 @@ package order
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"atoll/internal/data/collection"
@@ -27,13 +28,16 @@ func smallOne(t record.Type, n int) []record.Op {
 // crowd writes more small collections than a store leaves unpacked.
 func (s *site) crowd() {
 	var ops []record.Op
+	var touches []record.Entry // each unpacks its key, which then waits behind the others
 	for n := range 1100 {
+		touches = append(touches, record.Entry{Key: fmt.Append(nil, n)})
 		ops = append(ops, record.OpenOp(record.TypeSet, fmt.Append(nil, n), 1), record.Op{Key: record.AppendRowKey(nil, record.TypeSet, fmt.Append(nil, n), "x")})
 	}
 	stamp := *s.stamp
 	other := newSite(99, &stamp)
 	other.do(ops...)
 	_ = other.store.Export(nil, s.store.Import)
+	s.store.Join(touches)
 }
 
 func TestAPackedCollectionIsAsAnyOther(t *testing.T) {
@@ -66,6 +70,65 @@ func TestAPackedCollectionIsAsAnyOther(t *testing.T) {
 		}
 		if told[0] != told[1] {
 			t.Fatalf("step %d gives %s, and with a packed collection %s", step, told[0], told[1])
+		}
+	}
+}
+
+// moved is some ops of randomWrite, for another key.
+func moved(ops []record.Op, key []byte) []record.Op {
+	for i := range ops {
+		if op := &ops[i]; record.IsRow(op.Key) {
+			t, _, name := record.SplitRowKey(op.Key)
+			op.Key = record.AppendRowKey(nil, t, key, name)
+		} else {
+			op.Key = key
+		}
+	}
+	return ops
+}
+
+// indexed gives what a store's index says of a key, and checks a read of it against the rows.
+func indexed(t *testing.T, s *store.Store, key []byte) string {
+	index, head, settled := s.Members(key)
+	q := collection.All(max(head.Type, record.TypeHash), key)
+	q.Gives = collection.Values
+	members := s.Select(q.Keys, []*collection.Query{q}, &collection.Budget{Work: 100, Bytes: 1 << 20}, nil)[0].Found.Members
+	for _, m := range members {
+		value, ok := head.Shown(q.Type, s.State(record.AppendRowKey(nil, q.Type, key, m.Name))).Value(nil)
+		if !ok || string(value) != string(m.RowValue(q.Type)) {
+			t.Fatalf("%s gives %q for %s, whose row shows %q", key, m.RowValue(q.Type), m.Name, value)
+		}
+	}
+	lives := slices.SortedFunc(slices.Values(index.Lives()), record.CompareDots)
+	return fmt.Sprint(members, index.Len(), lives, settled, s.Contested(key, 9), s.Buried(key, 9))
+}
+
+// A store follows a whole command in one go, and leaves a cold collection packed. Its twin here gets one entry at a time.
+func TestACommandLeavesWhatItsEntriesDoOneByOne(t *testing.T) {
+	t.Parallel()
+	const keys = 3000
+	types := []record.Type{record.TypeHash, record.TypeSet, record.TypeSortedSet, record.TypeString}
+	stamp, r := new(int64(1e12)), rand.New(rand.NewPCG(2, 1))
+	sites, twins := [2]*site{newSite(1, stamp), newSite(2, stamp)}, [2]*store.Store{store.New(), store.New()}
+	for round := range 10 {
+		at := round / 5 * (round % 2)
+		s, twin := sites[at], twins[at]
+		for _, n := range r.Perm(keys) {
+			kinds := types[n%3:][:1+r.IntN(40)/39]
+			ops := moved(randomWrite(r, kinds, fmt.Sprint(round)), fmt.Append(nil, "key:", n))
+			for e := range s.do(ops...).Entries {
+				twin.Join([]record.Entry{e})
+			}
+		}
+		if round >= 5 {
+			_ = sites[1-at].store.Export(s.held, twin.Import)
+			s.merge(sites[1-at])
+		}
+		for n := range keys {
+			key := fmt.Append(nil, "key:", n)
+			if got, want := indexed(t, s.store, key), indexed(t, twin, key); got != want {
+				t.Fatalf("round %d leaves %s as %s, and entry by entry as %s", round, key, got, want)
+			}
 		}
 	}
 }

@@ -114,6 +114,7 @@ func (s *Store) pack(m *members) {
 	}
 	p.setChain(head, chain)
 	p.heads.add(head)
+	p.written.remove(head)
 	p.count, c.bytes = p.count+1, c.bytes-m.bytes()
 	delete(c.byKey, m.key)
 }

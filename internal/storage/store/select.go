@@ -73,6 +73,7 @@ type selection struct {
 	snapshot  int          // the query's place in the list, or -1
 	key       []byte       // the last that was opened
 	head      *record.Head // of that
+	plain     bool         // it hides nothing and has no conflict, so each row's cell has its member's value
 	unsettled bool
 	loan      Loan
 	row       []byte
@@ -101,6 +102,7 @@ func (sel *selection) open(key []byte) collection.View {
 		value, exists := sel.state(key).Value(nil)
 		return collection.View{Exists: exists, ValueBytes: len(value)}
 	}
+	sel.plain = sel.snapshot < 0 && m.extras == nil && len(m.ahead) == 0 && !m.head.Rewrites()
 	if sel.key, sel.head = key, &m.head; sel.query.By != collection.Name && sel.snapshot < 0 {
 		sel.unsettled = sel.unsettled || s.unsettled(m)
 	}
@@ -149,6 +151,12 @@ func (sel *selection) rowState(name string) record.State {
 }
 
 func (sel *selection) value(name string) ([]byte, bool) {
+	if sel.plain {
+		sel.row = record.AppendRowKey(sel.row[:0], sel.head.Type, sel.key, name)
+		if value, ok := sel.store.states.value(sel.row); ok {
+			return value, true
+		}
+	}
 	q, state := sel.query, sel.rowState(name)
 	if q.By == collection.Name {
 		if sel.unsettled = sel.unsettled || state.Shows() && sel.head.Lacks(state); q.Single() && state.Written() && !sel.head.Shown(q.Type, state).Written() {

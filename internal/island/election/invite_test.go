@@ -124,3 +124,21 @@ func TestAStandbyThatHasAnsweredAnotherCallerContinuesNoRun(t *testing.T) {
 		}
 	}
 }
+
+// i is slow to follow its side into the first merge, so it answers the second call for an epoch that is over.
+func TestAnInvitationDoesNotWaitForAHostThatHasJoinedTheIsland(t *testing.T) {
+	m := newMesh(t, 11)
+	for _, n := range m.nodes {
+		n.Clock = m.node("a").Clock
+	}
+	m.split(0, 0, 0, 0, 0, 0, 1, 1, 1, 2, 2)
+	m.run(2 * time.Second)
+	m.node("i").paused = true
+	m.split(0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 2)
+	m.run(10 * stepTime)
+	m.split(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)
+	m.run(stepTime)
+	m.node("i").paused = false
+	m.run(inviteLimit / 2)
+	m.wantEpoch("a", "b")
+}

@@ -202,13 +202,14 @@ func (e *Elector) answerOwnCall(now time.Duration) {
 // for one or may have opened one. An epoch that is not sealed yet is waited for
 // without limit, since each of them answers or leaves the view. Once it is, its
 // other node is worth little more than a round trip: it may be dead, and slow to leave.
-// Those of the epoch spared, if there is one, have not been asked yet.
+// Those of the epoch spared, if there is one, have not been asked yet. Nor have the hosts that it took over from.
 func (e *Elector) leadersDue(spared epoch.Epoch) (until time.Duration) {
 	reports := e.call.reports
 	silent := func(host epoch.Epoch) bool {
 		_, reported := reports[host.Host]
 		m := e.view.Member(host.Host)
-		return !reported && m != nil && m.Boot == host.Boot && m != e.view.Self
+		asked := spared.None() || !e.following.Seals(host)
+		return asked && !reported && m != nil && m.Boot == host.Boot && m != e.view.Self
 	}
 	sealers := map[epoch.Epoch]int{}
 	for _, p := range reports {

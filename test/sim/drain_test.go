@@ -61,3 +61,34 @@ func TestASlowDrainAfterASplitIsNoOverload(t *testing.T) {
 		t.Errorf("a node took the backlog for an overload")
 	}
 }
+
+// The standby's loop is on every write's way, and a site's held reads and writes would keep it busy just when the island has a backlog.
+func TestCachesLeaveTheNextStandbyBeforeItsEpochOpens(t *testing.T) {
+	const chain = `
+name: chain
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 3, ram_gib: [128, 16, 8], lan: {rtt: 3ms, jitter: 2ms, loss: 0.02, mbit: 500}}
+  - {name: b, nodes: 6, ram_gib: [96, 64, 32, 4], lan: {rtt: 3ms, jitter: 2ms, loss: 0.02, mbit: 500}}
+  - {name: c, nodes: 2, ram_gib: [16, 8], lan: {rtt: 3ms, jitter: 2ms, loss: 0.02, mbit: 500}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 12ms, jitter: 4ms, loss: 0.02, burst: 2, mbit: 50}
+  - {name: bc, between: [b, c], kind: radio, rtt: 12ms, jitter: 4ms, loss: 0.02, burst: 2, mbit: 50}
+`
+	onSeeds(t, chain, Defaults(), func(b bench) {
+		b.Run(5 * time.Second)
+		busy := b.Machine("b-1")
+		if b.now-busy.askedAt > time.Second {
+			b.t.Fatalf("the caches do not use b-1:%s", b.Describe())
+		}
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		if !b.RunUntil(4*time.Second, func() bool { return busy.Node.Status().Standby == busy.ID }) {
+			b.t.Fatalf("b-1 is not the standby:%s", b.Describe())
+		}
+		openedAt := b.now
+		if b.Run(2 * time.Second); busy.askedAt >= openedAt {
+			b.t.Errorf("the standby got commands %v into its epoch", busy.askedAt-openedAt)
+		}
+	})
+}

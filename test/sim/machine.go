@@ -57,6 +57,7 @@ type Machine struct {
 	hungUntil   time.Duration // disk jobs wait for this
 	filesLag    time.Duration // how much longer it takes to write a file than to add to a log
 	bulkLag     time.Duration // added to each job on a parcel, as when that gives way to live work
+	askedAt     time.Duration // when it last got commands from another node
 
 	lag time.Duration // added to its packets to and from other sites
 

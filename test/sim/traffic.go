@@ -12,6 +12,9 @@ type crossing struct {
 
 // noteMessage follows each message that a node has been given.
 func (m *Machine) noteMessage(peer string, msg []byte) {
+	if len(msg) > 0 && msg[0] == wire.KindJobs {
+		m.askedAt = m.w.now
+	}
 	if w := m.w; w.traffic != nil && len(msg) > 0 {
 		if from := w.siteOf[peer]; from != m.spec.Site {
 			w.traffic[crossing{from, m.spec.Site, kindOf(msg)}] += len(msg)

@@ -89,7 +89,7 @@ func (e *Elector) linked(peer string) bool {
 func (e *Elector) lead(now time.Duration) (next time.Duration) {
 	next = now + reportEvery
 	if e.standbyView != e.view || e.standby != nil && e.standby.ID != e.ID && !e.linked(e.standby.ID) {
-		e.standbyView, e.standby = e.view, cmp.Or(chooseStandby(e.view, e.linked), e.soloStandby())
+		e.standbyView, e.standby = e.view, cmp.Or(chooseStandby(e.view, e.view.Self, e.linked), e.soloStandby())
 	}
 	if e.standby == nil {
 		e.stepDown()

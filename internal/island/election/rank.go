@@ -60,9 +60,9 @@ func relieved(v *view.View, m *view.Advert) bool {
 // chooseStandby picks among the host's direct neighbours: one that will stay and has room, then a ready keeper before
 // others, then one in the host's site, then one that is not slow, then the best rank. A standby needs only
 // a working disk, so an island of two can write while one of them catches up.
-func chooseStandby(v *view.View, linked func(peer string) bool) *view.Advert {
+func chooseStandby(v *view.View, host *view.Advert, linked func(peer string) bool) *view.Advert {
 	fitness := func(m *view.Advert) (n int) {
-		for _, good := range []bool{!m.Stopping(), !m.Room.Outgrown, m.Standing == view.Ready && !m.Cache, !m.Cache, m.Site == v.Self.Site, !m.Slow()} {
+		for _, good := range []bool{!m.Stopping(), !m.Room.Outgrown, m.Standing == view.Ready && !m.Cache, !m.Cache, m.Site == host.Site, !m.Slow()} {
 			if n *= 2; good {
 				n++
 			}
@@ -71,9 +71,21 @@ func chooseStandby(v *view.View, linked func(peer string) bool) *view.Advert {
 	}
 	var best *view.Advert
 	for _, m := range v.Members {
-		if m != v.Self && m.DiskOK && (best == nil || fitness(m) > fitness(best)) && linked(m.ID) {
+		if m != host && m.DiskOK && (best == nil || fitness(m) > fitness(best)) && linked(m.ID) {
 			best = m
 		}
 	}
 	return best
+}
+
+// NextStandby is the one that the elected node will most likely choose, or "" while the followed epoch's host or standby is in view.
+func (e *Elector) NextStandby() string {
+	v, host := e.view, e.view.Member(e.Elected())
+	if host == nil || v.Member(e.following.Epoch.Host) != nil || v.Member(e.following.Standby) != nil {
+		return ""
+	}
+	if next := chooseStandby(v, host, func(string) bool { return true }); next != nil {
+		return next.ID
+	}
+	return ""
 }

@@ -257,6 +257,7 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 
 func (q *Requester) step(now time.Duration, route Route) (next time.Duration) {
 	q.pulse.step(now)
+	q.hasHost = route.Confirmed
 	q.Credit.Fill(now)
 	defer q.Credit.Save()
 	defer q.allot(now, route.RoundTrip)

@@ -35,6 +35,7 @@ const (
 type sender struct {
 	roundTrip  time.Duration
 	answerTime smoothed
+	hasHost    bool // as the Route has confirmed
 	pulse      pulse
 	round      uint64 // rises with each question and receipt; only this one's receipt counts
 	unsent     uint64 // the number of the next request to send

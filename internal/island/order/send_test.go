@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
@@ -206,5 +207,26 @@ func TestAKeeperStopsSendingWhenABusyFeedStops(t *testing.T) {
 		if writeAfter(gap); sent != 3 {
 			t.Errorf("with a batch every %v, %d of 3 writes were sent once the feed was back", gap, sent)
 		}
+	}
+}
+
+// After a break, answers that had crossed it come round by the new tree. Their second says nothing of the next host.
+func TestAnAnswerThatComesWithNoHostDoesNotSlowTheBacklog(t *testing.T) {
+	f := newOffice(t, 1)
+	q, refused := f.requester, 0
+	q.Submit(f.now, &Request{Ops: []record.Op{set("k", "v")}, Deadline: f.now + time.Minute, Done: func(Outcome) {}})
+	q.Step(f.now, Route{Confirmed: true})
+	f.now += time.Second
+	q.Step(f.now, Route{})
+	if f.settle(); !q.Idle() {
+		t.Fatal("the first write has had no answer")
+	}
+	for session := range uint32(100) {
+		q.Submit(f.now, &Request{Ops: []record.Op{set(fmt.Sprint(session), "v")}, Session: session, Deadline: f.now + 2400*time.Millisecond, Done: func(Outcome) { refused++ }})
+	}
+	f.now += 1500 * time.Millisecond
+	q.Follow(&epoch.Opening{Epoch: epoch.Epoch{Number: 2, Host: "next"}, Start: frontier.Dot{Origin: 2, Seq: 1}})
+	if q.Step(f.now, Route{Confirmed: true}); q.current.open != 100 {
+		t.Errorf("%d of 100 writes were sent, and %d refused", q.current.open, refused)
 	}
 }

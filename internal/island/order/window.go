@@ -19,12 +19,12 @@ func (w *sendWindow) send(c *call) {
 	c.tally = w.tally
 }
 
-// answer takes any request that has had one. It is the newest, unless it has waited at the host for a key's state.
-func (w *sendWindow) answer(now time.Duration, c *call, newest bool) {
-	w.answered += c.size
-	w.took.add(now - c.sentAt)
-	if newest {
-		w.rate = float64(w.answered-c.tally.answered) / max(now-c.sentAt, time.Millisecond).Seconds()
+// timeAnswer takes any request that has had one. It is the newest, unless it has waited at the host for a key's state.
+func (s *sender) timeAnswer(now time.Duration, c *call, newest bool) {
+	w, took := &s.window, now-c.sentAt
+	if w.took.add(took); newest {
+		s.answerTime.add(took)
+		w.rate = float64(w.answered-c.tally.answered) / max(took, time.Millisecond).Seconds()
 	}
 }
 

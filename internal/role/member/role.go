@@ -175,7 +175,13 @@ func (n *Node) chooseKeeper() *view.Advert {
 	if n.sentTo.Node == n.cfg.ID {
 		last = n.view.Self
 	}
-	return cache.ChooseKeeper(n.view, n.mesh.Neighbours(), n.elector.Elected(), n.elector.Following().Standby, n.keeping.holder, last)
+	standby, holder := n.elector.Following().Standby, n.keeping.holder
+	if next := n.elector.NextStandby(); next != "" { // while there is time: this site's backlog and held reads would slow all the island's writes
+		if standby = next; holder == next {
+			holder = ""
+		}
+	}
+	return cache.ChooseKeeper(n.view, n.mesh.Neighbours(), n.elector.Elected(), standby, holder, last)
 }
 
 // standsIn reports whether a keeper should serve for this one, which lags, is behind in a merge, cannot write its disk or is outgrown.

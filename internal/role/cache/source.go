@@ -2,6 +2,9 @@ package cache
 
 import (
 	"cmp"
+	"sort"
+
+	"github.com/zeebo/xxh3"
 
 	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/view"
@@ -18,7 +21,7 @@ func Merging(m *view.Advert) bool { return len(fresh.Awaited(m)) > 0 }
 // ChooseKeeper picks the neighbour with a whole copy that a cache should use, or nil.
 // It leaves its site only if no keeper there has caught up with a working disk: those that lag need the link,
 // and in a merge another site's have the other side's writes. Then comes fitness, and then sparing the host and the standby.
-// Among equals the best rank wins: that is the site's gateway, so writes take no detour.
+// Among equals the best rank wins: that is the site's gateway, so writes take no detour. A large site uses several.
 // But a gateway that other sites depend on is spared too.
 // It does not leave the holder of its backlog just to spare it: new writes, and so retries, would wait for all of that.
 // Nor does it leave last, its keeper so far, for one that is still in a merge which last has ended: it could not show that merge's keys.
@@ -34,15 +37,37 @@ func ChooseKeeper(v *view.View, neighbours []string, host, standby, holder strin
 		}
 		return n
 	}
-	var best *view.Advert
+	var best []*view.Advert
 	for _, id := range neighbours {
-		m := v.Member(id)
-		if m == nil || m.Cache || m.Standing < view.Owing {
-			continue
-		}
-		if best == nil || score(m) > score(best) || score(m) == score(best) && view.Outranks(m, best) {
-			best = m
+		switch m := v.Member(id); {
+		case m == nil || m.Cache || m.Standing < view.Owing:
+		case best == nil || score(m) > score(best[0]):
+			best = append(best[:0], m)
+		case score(m) == score(best[0]):
+			best = append(best, m)
 		}
 	}
-	return best
+	if best == nil {
+		return nil
+	}
+	sort.Slice(best, func(i, j int) bool { return view.Outranks(best[i], best[j]) })
+	return best[shareOfSite(v, best)]
+}
+
+// cachesPerKeeper take about as much of a keeper's loop as the feed does, at the main job's rates.
+// Each further keeper that serves costs wake-ups and syncs, so a smaller site uses only one. See journal/decisions/large-sites.md.
+const cachesPerKeeper = 32
+
+// shareOfSite divides a large site's caches among the first few of its equally good keepers.
+func shareOfSite(v *view.View, keepers []*view.Advert) int {
+	if !v.Self.Cache || len(keepers) == 1 || keepers[0].Site != v.Self.Site {
+		return 0
+	}
+	caches := 0
+	for _, m := range v.Members {
+		if m.Cache && m.Site == v.Self.Site {
+			caches++
+		}
+	}
+	return int(xxh3.HashString(v.Self.ID) % uint64(min(1+(caches-1)/cachesPerKeeper, len(keepers))))
 }

@@ -23,6 +23,16 @@ func (s State) HasTomb() bool {
 	return anyOf(s.siblings, func(a *Sibling) bool { return a.role() == isString && !a.exists() })
 }
 
+// Tombs lists the writes of those removals.
+func (s State) Tombs() (dots []frontier.Dot) {
+	for i := range s.siblings {
+		if a := &s.siblings[i]; a.role() == isString && !a.exists() {
+			dots = append(dots, a.base.dot)
+		}
+	}
+	return dots
+}
+
 // LifeOfField is the birth of a field's value, or zero. An edit stays in that life, so that it goes with the rest of its record.
 // Otherwise a DEL of one of two fused hashes could leave it in the other.
 func (h *Head) LifeOfField(t Type, row State) frontier.Dot {

@@ -145,7 +145,6 @@ func (s *sequencer) runQuery(st *step) record.Result {
 	if found != nil && waiter != nil {
 		waiter.Looks = waiter.Looks || !s.mayTake(waiter)
 		turn = s.takeTurn(q, waiter, found)
-		s.keepTaken(st, q.Type, waiter, found.Members)
 	}
 	if found == nil || found.Status == collection.WrongType {
 		s.unmet = st.op.Delta
@@ -169,6 +168,9 @@ func (s *sequencer) runQuery(st *step) record.Result {
 		result.Status, s.unmet = record.Applied, st.op.Delta
 	case st.op.Kind == record.Select && len(found.Members) == 0, waiter != nil && waiter.Looks && found.Exists:
 		s.unmet = st.op.Delta
+	}
+	if waiter != nil {
+		s.keepTaken(st, q.Type, waiter, found.Members)
 	}
 	return result
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 )
@@ -40,7 +42,7 @@ func (s *sequencer) mayTake(w *collection.Waiter) bool {
 	return w.Epoch == 0 || epoch.Tag(w.Epoch) == s.tag && !s.hasClosed(w.ID, w.Call)
 }
 
-// keepTaken notes the members that a try is about to remove. That closes its connection's last taking too.
+// keepTaken notes the members that a try has removed, after their tombs. That closes its connection's last taking too.
 func (s *sequencer) keepTaken(st *step, t record.Type, w *collection.Waiter, members []collection.Member) {
 	if len(members) > 0 && w.Epoch != 0 {
 		s.noteTaking(st, w.ID, collection.Taking{Call: w.Call, Members: members, Type: t, Key: st.op.Key, ID: s.runningID})
@@ -73,10 +75,15 @@ func (s *sequencer) giveBack(st *step, q *collection.Query, w *collection.Waiter
 			return false
 		} else if found := s.query(st, q, 0); found == nil || found.Status != collection.OK {
 			return false
+		}
+		members, known := s.owed(&t, note.Dot)
+		if !known {
+			return false
 		} else if !s.undoID(t.ID) {
 			return true // the note stays open, since no node has said that its client has them
 		}
-		s.restoreTaken(st, &t)
+		s.writeMembers(st, record.OpenOp(t.Type, st.op.Key, 0), record.Fill, members)
+		s.closeRows()
 	} else if !s.ended(epoch.Tag(w.Epoch)) {
 		s.Roll.Call()
 		return false
@@ -85,13 +92,37 @@ func (s *sequencer) giveBack(st *step, q *collection.Query, w *collection.Waiter
 	return true
 }
 
-// restoreTaken leaves out the items that another island has popped too.
-func (s *sequencer) restoreTaken(st *step, t *collection.Taking) {
-	members := slices.DeleteFunc(t.Members, func(m collection.Member) bool {
-		return t.Type == record.TypeList && s.Latest(record.AppendRowKey(nil, t.Type, t.Key, m.Name)).Forked()
-	})
-	s.writeMembers(st, record.OpenOp(t.Type, st.op.Key, 0), record.Fill, members)
-	s.closeRows()
+// owed leaves out the items that another pop has taken for good, as on the other side of a split. It reports false while a merge has yet to tell.
+// If that pop's note is open too, nobody may have the item. So the first of the two to give it back does, and so replaces both tombs.
+func (s *sequencer) owed(t *collection.Taking, note frontier.Dot) (members []collection.Member, known bool) {
+	if t.Type != record.TypeList { // an app can add a member of that name again
+		return t.Members, true
+	}
+	isOwn := func(tomb frontier.Dot) bool { return tomb.Origin == note.Origin && tomb.Seq < note.Seq }
+	others := sync.OnceValue(func() map[string]bool { return s.openBeside(t.Key, note) })
+	for _, m := range t.Members {
+		tombs := s.Latest(record.AppendRowKey(nil, t.Type, t.Key, m.Name)).Tombs()
+		hasOwn := slices.ContainsFunc(tombs, isOwn)
+		if tombs = slices.DeleteFunc(tombs, isOwn); slices.ContainsFunc(tombs, func(tomb frontier.Dot) bool { return !s.holds(tomb) }) {
+			return nil, false // the row has been fetched ahead of its notes
+		} else if len(tombs) == 0 || hasOwn && others()[m.Name] {
+			members = append(members, m)
+		}
+	}
+	return members, true
+}
+
+// openBeside has the names in a key's open takings, but for one.
+func (s *sequencer) openBeside(key []byte, own frontier.Dot) map[string]bool {
+	names := map[string]bool{}
+	for _, note := range s.store.OpenTakings() {
+		if t := collection.ReadTaking(note.Held()); note.Dot != own && bytes.Equal(t.Key, key) {
+			for _, m := range t.Members {
+				names[m.Name] = true
+			}
+		}
+	}
+	return names
 }
 
 // takenFrom lists a key's open takings, newest first and as far as they fit an answer. Each member is

@@ -98,6 +98,38 @@ func TestAnyLaterHostGivesBackWhatAPopTook(t *testing.T) {
 	last.expect("[d] []")
 }
 
+func TestAnItemThatTwoIslandsHaveTakenGoesBackUnlessAClientHasIt(t *testing.T) {
+	pops := [2]collection.Waiter{{ID: 1, Call: 1, Epoch: 1}, {ID: 2, Call: 1, Epoch: 2}}
+	for name, c := range map[string]struct {
+		inSplit, afterwards func(h *popHost) // of the second pop, before and after the first is given back
+		want                string
+	}{
+		"both are in doubt": {nil, func(h *popHost) { h.expectSettled(pops[1], true) }, "[a b] []"},
+		"a third pop comes between": {nil, func(h *popHost) {
+			h.try(&collection.Waiter{ID: 3, Call: 1, Epoch: 3}, 1)
+			h.expectSettled(pops[1], true)
+		}, "[b] [a]"},
+		"one has reached its client": {func(h *popHost) { h.errand(collection.Waiter{ID: 2, Handed: 1}, collection.Leave) }, nil, "[b] []"},
+		"one is back already":        {func(h *popHost) { h.expectSettled(pops[1], true) }, nil, "[a b] []"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first := newPopHost(t, 1, new(int64(1e12)))
+			first.do(pushOf(collection.Right, "a", "b"))
+			second := newPopHost(t, 2, first.stamp)
+			second.merge(first.site)
+			if second.try(&pops[1], 1); c.inSplit != nil {
+				c.inSplit(second)
+			}
+			first.try(&pops[0], 1)
+			merged := newPopHost(t, 3, first.stamp, first, second)
+			if merged.expectSettled(pops[0], true); c.afterwards != nil {
+				c.afterwards(merged)
+			}
+			merged.expect(c.want)
+		})
+	}
+}
+
 func TestATryTakesNothingOnceItsNodeCouldNotLearnOfIt(t *testing.T) {
 	h := newPopHost(t, 1, new(int64(1e12)))
 	h.do(pushOf(collection.Right, "a"))

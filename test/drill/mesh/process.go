@@ -110,7 +110,10 @@ func (m *Mesh) launchLocked(node int) error {
 	cmd := m.command("serve", "--dir", n.Dir, "--id", n.ID, "--site", n.Site,
 		"--ram-gib", strconv.Itoa(n.RAMGiB), "--listen", loopback(m.ports[node].Mesh).String(),
 		"--advertise", joinAddresses(m.advertised(node)), "--seed", joinAddresses(m.seeds(node)),
-		"--role", cmp.Or(m.opts.Role, "auto"), "--resp", n.RESP, "--http", n.HTTP, "--clock-offset-file", m.path(n.ID, clockFile))
+		"--role", cmp.Or(m.opts.Role, "auto"), "--resp", n.RESP, "--http", n.HTTP)
+	if m.clocksMayChange() {
+		cmd.Args = append(cmd.Args, "--clock-offset-file", m.path(n.ID, clockFile))
+	}
 	if m.specs[node].Solo {
 		cmd.Args = append(cmd.Args, "--solo")
 	}
@@ -130,6 +133,11 @@ func (m *Mesh) launchLocked(node int) error {
 		m.noteExit(node, p, cmd.ProcessState.String())
 	}()
 	return nil
+}
+
+// clocksMayChange is false only in a crowd, to spare it a file that a node reads many times a second. Real nodes have none.
+func (m *Mesh) clocksMayChange() bool {
+	return len(m.nodes) <= cores.Crowd || m.opts.Faults || slices.ContainsFunc(m.scenario.Events, func(e scenario.Event) bool { return e.Do == scenario.DoClock })
 }
 
 // command runs atoll without the settings that the user may have exported for a

@@ -14,4 +14,6 @@
 
 **Test.** `TestNoNodeListsAReplacedValueAsThreeIslandsHeal` lists the key on every node each millisecond, while random nodes run late. At least 7 of its first 79 seeds failed before. None of 300 does now.
 
+**A second cause.** The rule went by one log. If an island's leaders restarted between the two values, the first value's log had soon come whole, and the second was in the next log. So all that one island brings to a merge now counts together (`TestListingConflictsInAMergeKeepsNoValueThatALaterLogReplaces`, 4 of 4 seeds before, 0 of 20 after). It takes a restart in the last 4 s of a split, since older records come in a parcel, as whole states. My first five scripts missed that window, and passed.
+
 **A wrong step.** I first took the real test's polling for the cause, and made it await the counter first; 40 of 40 then passed. A second reader showed that the manual promises what the old test checks, so it is as it was.

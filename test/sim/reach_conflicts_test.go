@@ -8,6 +8,7 @@ import (
 
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
+	"atoll/test/drill/scenario"
 )
 
 // The isle meets the yard while that has the hill's first value, and the second is still on a thin link. So the first loses for a moment.
@@ -41,6 +42,10 @@ func (b bench) mergeBehindAThinLink(read func(isle *Machine)) (bool, string) {
 	b.Do("{do: link, name: road-yard, mbit: 1}")
 	b.Run(8 * time.Second)
 	b.set("hill-1", "k", "first")
+	return b.replaceBehindAThinLink(read)
+}
+
+func (b bench) replaceBehindAThinLink(read func(isle *Machine)) (bool, string) {
 	page := make([]byte, 32<<10)
 	for n := range 8 {
 		for i := range page {
@@ -63,4 +68,20 @@ func (b bench) mergeBehindAThinLink(read func(isle *Machine)) (bool, string) {
 		b.t.Error("the key has", got)
 	}
 	return needless, fmt.Sprint("the key has ", got)
+}
+
+// The hill's leaders restart between its two values, so the first ends a log that soon has come whole.
+func TestListingConflictsInAMergeKeepsNoValueThatALaterLogReplaces(t *testing.T) {
+	onSeeds(t, chainOf(2), rareCheckpoints(), func(b bench) {
+		b.Do("{do: link, name: yard-isle, up: false}")
+		b.Run(4 * time.Second)
+		b.set("hill-1", "k", "first")
+		b.Run(100 * ms)
+		b.killAll(b.machines[:2]...)
+		b.startAll(scenario.DiskKept, b.machines[:2]...)
+		b.Do("{do: link, name: yard-isle, mbit: 1}")
+		if needless, text := b.replaceBehindAThinLink(func(isle *Machine) { b.values(isle, "k") }); needless {
+			b.t.Error(text)
+		}
+	})
 }

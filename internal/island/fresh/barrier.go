@@ -245,7 +245,7 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	// This island's holders may have fetched another's records before they reported.
 	foreign = foreign.Union(ours.Minus(b.named).Intersect(o.Others(last.Epoch)))
 	b.noteStrays(now, ours.Minus(foreign))
-	b.ends.explain(o.Others(last.Epoch))
+	b.ends.follow(o, last.Epoch, foreign)
 	b.name(b.fetchedAfter(), ours.Minus(b.named).Minus(foreign))
 	b.name(never, foreign.Intersect(o.From(last, func(id string) bool { return !b.absent.split(now, id) })))
 	if o.Parent(last.Epoch) == nil && b.voidFrom != forever && b.doubts.ofOthers(now, &b.absent, o) {

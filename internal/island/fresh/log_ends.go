@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 )
 
@@ -11,13 +12,38 @@ import (
 // brings the start of another island's log before any word of the rest, and the next proof, account or opening names just that start.
 type logEnds struct {
 	known   frontier.Frontier
-	strays  frontier.Frontier // named only because this side has got them
-	strayAt time.Duration     // when the last was
-	meeting bool              // an island is in reach that the followed opening has not sealed, and any holder may have a part of its log
+	strays  frontier.Frontier   // named only because this side has got them
+	strayAt time.Duration       // when the last was
+	sides   []frontier.Frontier // what each other island brings to a merge. One of its logs may go on from another
+	meeting bool                // an island is in reach that the followed opening has not sealed, and any holder may have a part of its log
 }
 
 // Accounted is the named records for which the rest of their log is named too, as far as any member has it.
-func (b *Barrier) Accounted() frontier.Frontier { return b.ends.known }
+// It leaves out all of an island's while some of those are coming.
+func (b *Barrier) Accounted(coming frontier.Frontier) frontier.Frontier {
+	records := b.ends.known
+	for _, side := range b.ends.sides {
+		if len(side.Intersect(coming)) > 0 {
+			records = records.Minus(side)
+		}
+	}
+	return records
+}
+
+// follow takes an opening, and the part of it that is from other islands than the one which followed last.
+func (e *logEnds) follow(o *epoch.Opening, last epoch.Epoch, foreign frontier.Frontier) {
+	e.explain(o.Others(last))
+	for i := range o.Parents {
+		if news := o.Parents[i].Position().Intersect(foreign).Minus(e.known); len(news) > 0 {
+			e.sides = append(e.sides, news)
+		}
+	}
+}
+
+// merged takes the records that are still exempt.
+func (e *logEnds) merged(exempt frontier.Frontier) {
+	e.sides = slices.DeleteFunc(e.sides, func(side frontier.Frontier) bool { return len(side.Intersect(exempt)) == 0 })
+}
 
 // noteStrays takes what this side has, before that is named. A node that has been out of touch cannot tell what has only just come.
 func (b *Barrier) noteStrays(now time.Duration, held frontier.Frontier) {

@@ -164,4 +164,5 @@ func (b *Barrier) Merged(held frontier.Frontier) {
 		b.endExemption(come)
 		b.changes++
 	}
+	b.ends.merged(b.exempt)
 }

@@ -22,8 +22,27 @@ Now any loser whose floor is above the top base counts, with or without a deadli
 
 **Test.** `TestACountersVersionRisesPastALoserThatAnotherCellHasEnded`.
 
-## A third shape (open)
+## A third shape
 
-Seed 933872779 of the pinned test fails with or without that fix, in one of about 60,000 histories. A loser's pin gives the winner a deadline, and the winner's mark is again the only sign (`TestOpenAVersionFallsAfterTheEndThatAPinGaveAWriteInDoubt`).
+Seed 933872779 of the pinned test fails with or without that fix, in one of about 60,000 histories. A loser's pin gives the winner a deadline, and the winner's mark is again the only sign (`TestAVersionRisesPastTheEndThatAPinGaveAWriteInDoubt`).
 
 I let a loser count if its pin was above the top base. That failed three times in 4,000 histories, since a write can drop a pin without having seen the winner. Counting only a pin that covers the winner would need the node of the winner's `SET`, which an increment replaces. So the base must keep that node, or an end must sort below the next increment.
+
+**Fix.** The second. All three shapes had one cause: a mark raised a plain cell's version above every count, though an island that knows of no deadline replaces that cell with a plain one. If such marks are all that is not plain, the places now follow the count of increments (`plainButForMarks`). That sorts above the unmarked cell, and below its next increment, and rests on no loser. The join and the records are unchanged.
+
+The three property tests of versions passed 400,000 histories each, and 300,000 more with the next fix.
+
+## A version that got shorter
+
+**Cause.** A placed version listed every cell. A chore drops a loser whole once all nodes have been heard with it, but an island with no keeper can still write without seeing it. A copy that had both that write and the loser listed the loser, until the chore's record came.
+
+**Fix.** A version leaves out a cell whose last write is older than the top `SET` or `DEL`, and only such a cell goes whole. [Three earlier attempts](../decisions/shedding-losers.md#the-version) went by a cell's base, claims or floors, which the next write can drop. Its stamp cannot fall, so a listed cell never gives way to an unlisted one. And every floor or pin is below its cell's stamp, so an unlisted cell has no part in the value. If a pin has voided the top base, the older cells are listed after all others.
+
+| Also considered, on paper | Why not |
+|---|---|
+| The chore raises a count in the winner's cell | It changes the join, and costs bytes in every key that it has shed |
+| The chore rewrites the winner | A concurrent `SET` would list the copy as a conflict |
+
+**Cost.** A losing counter that was incremented after the winner's `SET` stays in memory until its key is written.
+
+**Test.** `TestALoserThatHasGoneWholeLowersNoVersionOfAWriteThatSawNothing` failed on its second history.

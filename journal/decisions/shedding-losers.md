@@ -17,7 +17,7 @@ A placed version lists every cell. So a copy that still has the loser, and gets 
 | Drop the loser once every node has been heard with all the key's cells. Until then, leave a husk of a value of 80 bytes or more | Chosen: 24 MiB, and new keys are saved again 23 s after the merge. |
 | A mark that raises the winner's place, and no plain version | Not built. It would be exact with nodes away too, but is a second exception in the join. |
 
-A write that follows the roll call has seen the loser, and archives it itself. The exception is an island with no keeper, whose writes see nothing. That is among the known issues.
+A write that follows the roll call has seen the loser, and archives it itself. The exception is an island with no keeper, whose writes see nothing. So a version now [leaves out the cells that can go whole](../bugs/version-fell-after-a-losers-deadline.md#a-version-that-got-shorter).
 
 A member has no version, but its loser shows once a `DEL` takes only the winner. So it goes if each node has been heard with both, or was told of neither (`TestAMembersLoserStaysForASiteThatHasOnlyItsWinner`).
 

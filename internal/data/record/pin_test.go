@@ -56,8 +56,8 @@ func TestAnAgedLoserLeavesAPinnedKeysVersionAndValue(t *testing.T) {
 	}
 }
 
-// This is an expected failure; see docs/known-issues.md. A pin gives a write in doubt a deadline, which ends it. Another node counts on it meanwhile.
-func TestOpenAVersionFallsAfterTheEndThatAPinGaveAWriteInDoubt(t *testing.T) {
+// A pin gives a write in doubt a deadline, which ends it. Another node counts on it meanwhile.
+func TestAVersionRisesPastTheEndThatAPinGaveAWriteInDoubt(t *testing.T) {
 	north, south := newHost(1), newHost(2)
 	north.do(1, set("5"))
 	doubted, _, _ := record.State{}.Apply(set("10"), record.Write{Dot: frontier.Dot{Origin: 3, Seq: 1}, Stamp: 4, Writer: 9})
@@ -69,9 +69,7 @@ func TestOpenAVersionFallsAfterTheEndThatAPinGaveAWriteInDoubt(t *testing.T) {
 		t.Fatalf("the key is still %s", show(north.state))
 	}
 	south.do(6, record.Op{Kind: record.Incr, Delta: 1})
-	if before, after := north.state.Version(), record.Join(north.state, south.state).Version(); after < before {
-		t.Logf("expected failure: the version went from %s to %s", before, after)
-	} else {
-		t.Error("the version rises: make this an ordinary test, and take it off the known issues")
+	if before, after := north.state.Version(), record.Join(north.state, south.state).Version(); after <= before {
+		t.Errorf("the version went from %s to %s", before, after)
 	}
 }

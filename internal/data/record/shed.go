@@ -28,7 +28,8 @@ type Spare struct {
 	husks bool
 }
 
-// Spare gives those of a string. They go whole once every node has been heard with all its cells, unless an end may yet list them. gone may be nil.
+// Spare gives those of a string. They go whole once every node has been heard with all its cells, unless an end may yet list them,
+// or the version of a write that sees nothing. gone may be nil.
 func (s State) Spare(gone Gone) Spare { return s.spare(gone, leastHusked) }
 
 func (s State) spare(gone Gone, leastHusked int) Spare {
@@ -39,7 +40,8 @@ func (s State) spare(gone Gone, leastHusked int) Spare {
 	switch v := s.view(); {
 	case !v.hasPlainVersion() || !v.winner.base.mayBePlain():
 		return Spare{}
-	case gone != nil && v.due() == 0 && !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !gone(nil, a.Dot) }):
+	case gone != nil && v.due() == 0 && !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return !gone(nil, a.Dot) }) &&
+		!slices.ContainsFunc(losers, func(a Sibling) bool { return !a.isOutdatedBy(&v.winner.base) }):
 		return Spare{Losers: losers}
 	}
 	return Spare{slices.DeleteFunc(losers, func(a Sibling) bool { return len(a.base.value) < leastHusked || !a.base.isText() }), true}

@@ -59,3 +59,30 @@ func TestAnArchivedLoserLowersNoVersionAndChangesNoValue(t *testing.T) {
 		}
 	})
 }
+
+// An island with no keeper sees nothing that a key had, even after every node has been heard with that. Its clock may be off.
+func TestALoserThatHasGoneWholeLowersNoVersionOfAWriteThatSawNothing(t *testing.T) {
+	heard := func([]frontier.Dot, frontier.Dot) bool { return true }
+	rapid.Check(t, func(t *rapid.T) {
+		var state record.State
+		for _, s := range recordtest.Draw(t) {
+			if string(s.Op.Key) != recordtest.Keys[0] {
+				continue
+			}
+			state = record.Join(state, s.After)
+			spare := state.Spare(heard)
+			if len(spare.Losers) == 0 {
+				continue
+			}
+			blind := newHost(1)
+			stamp := rapid.Int64Range(1, 30).Draw(t, "blind stamp")
+			blind.do(stamp, set("5"))
+			blind.do(stamp, expireAt(minute(1)))
+			cutOff := record.Join(state, blind.state)
+			healed := record.Join(cutOff, state.Shed(spare, frontier.Dot{Origin: 2, Seq: 1}))
+			if healed.Version() < cutOff.Version() || show(healed) != show(cutOff) {
+				t.Fatalf("%s at %s has become %s at %s", show(cutOff), cutOff.Version(), show(healed), healed.Version())
+			}
+		}
+	})
+}

@@ -20,10 +20,15 @@ import (
 // An end, a change of deadline or a pin can take increments away. From then on, the versions on that base list the place of each
 // cell, the greatest first. A write's place is above all that it has seen, and a mark raises its cell's.
 // So do all versions of a key that has a head, which may beat a cell and not its next write. And so do those on a blank base,
-// which adds up cells on other bases, and those on a branch.
+// which adds up cells on other bases, and those on a branch. A cell that is older than the top base is left out, so a chore can
+// archive it. Only if that base does not show, such cells come last, after a comma.
+//
+// A cell that knows of no deadline can be ended by another's. An island that has missed that counts on with a plain version.
+// So if such marks are all that is not plain, the places follow the count of increments, and sort below the next.
 //
 //	plain  = prefix, "-", increments, and for a counter "-", total
 //	placed = prefix with no branch, "/q", the branch, the places with "_" between them
+//	marked = prefix, "-", increments, "/q", and the rest as placed
 //	prefix = stamp, "-", origin, "-", seq, and for a branch ".", branch
 
 // placedMark sorts above every count of increments, every loser's branch, and the marks of earlier releases.
@@ -75,20 +80,64 @@ func (s State) stringVersion(v *view) string {
 	if v.hasPlainVersion() && !s.HasHead() && v.winner.base.mayBePlain() {
 		return v.winner.version()
 	}
-	var places []string
+	var places, outdated []string
 	top := v.top()
 	for i := range s.siblings {
-		if a := &s.siblings[i]; !a.isOpaque() && !slices.ContainsFunc(s.siblings, a.endedLongBefore) {
+		switch a := &s.siblings[i]; {
+		case a.isOpaque() || slices.ContainsFunc(s.siblings, a.endedLongBefore):
+		case !a.isOutdatedBy(&top):
 			places = append(places, a.place(&top))
+		case v.winner.base.compare(&top) != 0:
+			outdated = append(outdated, a.place(&top))
 		}
 	}
 	// A head's writes take the place of the cells that they beat. But one from before the floor may be freed meanwhile.
 	if head, _, _ := s.headTop(); s.HasHead() && (!top.isBlank() || head.stamp >= top.stamp) {
 		places = append(places, string(appendSorting(nil, uint64(head.stamp), uint64(head.dot.Origin), head.dot.Seq))+s.headVersion()+",") // so a longer one sorts later
 	}
+	list := greatestFirst(places)
+	if len(outdated) > 0 {
+		list += "," + greatestFirst(outdated)
+	}
+	start := top.rank().appendPrefix(nil)
+	if plain := s.plainButForMarks(); plain != nil {
+		start = []byte(plain.versionWithoutTotal())
+	}
+	return string(appendSorting(append(start, placedMark...), uint64(top.branch))) + list
+}
+
+func greatestFirst(places []string) string {
 	slices.Sort(places)
 	slices.Reverse(places)
-	return string(appendSorting(append(top.rank().appendPrefix(nil), placedMark...), uint64(top.branch))) + strings.Join(places, "_")
+	return strings.Join(places, "_")
+}
+
+// plainButForMarks gives the winner that s would have without the marks of others' deadlines, if its version would then be plain.
+func (s State) plainButForMarks() *Sibling {
+	if s.HasHead() || !anyOf(s.siblings, (*Sibling).isEndedByAnother) {
+		return nil
+	}
+	s.siblings = slices.Clone(s.siblings)
+	for i := range s.siblings {
+		if a := &s.siblings[i]; a.isEndedByAnother() {
+			a.life = new(*a.life)
+			a.life.end = end{}
+		}
+	}
+	if v := s.view(); v.hasPlainVersion() && v.winner.base.mayBePlain() {
+		return v.winner
+	}
+	return nil
+}
+
+func (s *Sibling) isEndedByAnother() bool {
+	return s.life.isMarked() && !s.life.isArchived() && s.life.step == 0 && len(s.life.timers) == 0
+}
+
+// isOutdatedBy reports whether the last write of s is older than a SET or DEL. Its floors and pins are then older too, so it has no part in
+// a value on that base. No write is stamped below one that it replaces, so a cell that a version lists never gives way to such a one.
+func (s *Sibling) isOutdatedBy(top *base) bool {
+	return s.Stamp < top.stamp && top.mayBePlain() && top.dot != frontier.Dot{} && top.dot != s.base.dot
 }
 
 func (a *base) mayBePlain() bool { return !a.isBlank() && a.branch == 0 }

@@ -75,4 +75,6 @@ A write of a real split must still win. So a keeper's disk lists the keepers in 
 
 **If the others have restarted too,** the best of the crashed keepers is the host, and there is nobody to offer the batches to. But it waits for the others' records before it orders anything. So it makes the restores itself, for its last batches that a keeper with records of its own lacks, and gives no proof until they are saved (`TestWhatOnlyCrashedKeepersHadSavedUndoesNoLaterWriteAfterAllRestart`).
 
-**Left.** The rule of merges still holds if the returning keepers first open an epoch of their own, or if the other host has restarted too and is the host again. So it does if they have over 4 MiB that the host lacks, or a checkpoint has taken those batches out of the logs.
+**If one of the others is the host again,** it gives no proof until it has the crashed keeper's records, so that keeper could not tell what to offer. It now goes by the opening: if the host has records that it lacks, the host had gone on, and it offers those that the host lacks (`TestWhatALesserCrashedKeeperHadSavedUndoesNoLaterWriteAfterAllRestart`, 5 of 5 seeds failed before). After a plain power cut one of the two has all that the other has, so nothing is offered or delayed.
+
+**Left.** The rule of merges still holds if the returning keepers first open an epoch of their own. So it does if they have over 4 MiB that the host lacks, or a checkpoint has taken those batches out of the logs.

@@ -254,6 +254,23 @@ func TestWhatOnlyCrashedKeepersHadSavedUndoesNoLaterWriteAfterAllRestart(t *test
 	}
 }
 
+// The keeper that returns ranks below the others, so their host is the host again.
+func TestWhatALesserCrashedKeeperHadSavedUndoesNoLaterWriteAfterAllRestart(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.countOnAfterACrashWithASet("a-0", "a-1", "a-2")
+		others := slices.DeleteFunc(slices.Clone(b.machines), func(m *Machine) bool { return !m.Running() })
+		b.killAll(others...)
+		b.startAll(scenario.DiskKept, append(others, b.Machine("a-2"))...)
+		b.allServeOnly("n", "41", 8*time.Second)
+		if host := b.Machine("a-2").Node.Status().Host; host != "b-0" {
+			b.t.Fatalf("the host is %q", host)
+		}
+		b.save("b-1", addOne)
+		b.Mend()
+		b.awaitValues("n", "42", "100")
+	})
+}
+
 // They open an epoch of their own, and so offer the write to no host that has gone on.
 func TestOpenKeepersThatStartBeforeTheirLinkUndoALaterWrite(t *testing.T) {
 	t.Parallel()

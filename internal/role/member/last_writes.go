@@ -41,10 +41,9 @@ func (c company) equal(other company) bool {
 	return slices.Equal(c.keepers, other.keepers) && slices.Equal(c.parted, other.parted)
 }
 
-// wentOn reports whether an island is that company, and has been running without this node.
-func (c company) wentOn(v *view.View, hostID string) bool {
-	host := v.Member(hostID)
-	return host != nil && host != v.Self && host.Standing >= view.Lapsed && slices.Contains(c.keepers, hostID) && !c.meetsParted(v)
+// hosts reports whether an island is that company, with another node as its host.
+func (c company) hosts(v *view.View, host *view.Advert) bool {
+	return host != nil && host != v.Self && slices.Contains(c.keepers, host.ID) && !c.meetsParted(v)
 }
 
 func (c company) meetsParted(v *view.View) bool {
@@ -143,11 +142,15 @@ func (n *Node) stepLastWrites(now time.Duration) {
 }
 
 func (n *Node) reviewLastWrites(now time.Duration) {
-	w := &n.lastWrites
-	held, wentOn := n.replica.Held(), n.meta.company.wentOn(n.view, n.elector.Following().Epoch.Host)
+	w, o, held := &n.lastWrites, n.elector.Following(), n.replica.Held()
+	host := n.view.Member(o.Epoch.Host)
 	switch lacked := held.Minus(n.barrier.HostHolds()); {
-	case !wentOn, !n.barrier.Proved() && now-n.followedAt >= fresh.Grace(n.route.radius): // that host may be waiting for this copy
+	case !n.meta.company.hosts(n.view, host), !n.barrier.Proved() && now-n.followedAt >= fresh.Grace(n.route.radius): // that host may be waiting for this copy
 		w.batches, w.takenAt = nil, 0
+	case host.Standing < view.Lapsed && !w.offered: // it has restarted too, and gives no proof without these records. Only its own show that it had gone on
+		if w.offered = !held.Covers(o.Inherited().Minus(o.HostLacks)) && n.areLate(held.Intersect(o.HostLacks)); !w.offered {
+			w.batches, w.takenAt = nil, 0
+		}
 	case !n.barrier.Proved():
 	case w.batches == nil:
 		if n.barrier.AsOf(held) >= w.takenAt {

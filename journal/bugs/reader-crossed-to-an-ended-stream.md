@@ -15,9 +15,16 @@ The list has the latest 16. Those from before all nodes were last heard are repl
 
 **A second cause** showed once a reader went from site to site at random. A stream that was made again began its first run at the present, so any older ID passed for one of a forgotten run. It now begins at the end of the last stream. That took the histories with a silent repeat from 28 in 3,000 to 2 in 20,000.
 
-**Left.** In those two, the reader goes on from a deleted stream to entries that a third island had added without word of the `DEL`. It then crosses to an island that has both, and has not heard of it either. There its ID is that of any reader of the third island, so that node cannot tell (`TestOpenAReaderThatCrossesTwiceGetsADeletedEntryAgain`).
+**A third cause.** In those two, the reader goes on from a deleted stream to entries that a third island had added without word of the `DEL`. It then crosses to an island that has both, and has not heard of it either. There its ID is that of any reader of the third island, so that node cannot tell (`TestAReaderThatCrossesTwiceGetsNoDeletedEntryAgainInSilence`).
 
-The first node could warn every reader that goes on to such entries while a node is away. [That patch](reader-crossed-to-an-ended-stream.patch) had no repeat in 13,000 histories. But it warned 61 of the 306 readers below, which never left their sites, and a stock client stops at that error. **It is a trade,** and I did not take it.
+So the first node warns a reader that would go on from an ended stream to entries which another log has begun, while a node is away and the ended life has not been dropped (`Head.EndedApart`). That had no silent repeat in 60,000 histories.
+
+**It is a trade.** Of the 306 readers below, which never leave their sites, 61 are now warned, for 13, and a stock client stops at that error. That test always has a node away and drops no life, so a real mesh warns fewer. An earlier session left the repeat for that reason. But the error says how to go on and costs no entry, and a repeat in silence breaks a promise.
+
+| Exact, on paper | Why not |
+|---|---|
+| Give such a reader second IDs with no rows, under a changed tag | Every command that takes an ID would have to know them, and a later merge would still warn it |
+| Have the host join the ended runs to the live ones, with a replay | A renewal brings those runs back, and the join would then stand for entries that its other readers never got |
 
 **Cost.** While a node is away, each write of a stream that was made again has up to 11 bytes more for each listed run.
 

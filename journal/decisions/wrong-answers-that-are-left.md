@@ -1,6 +1,6 @@
 # The wrong answers that are left
 
-Nine are still listed. This says what stands in the way of each, and which may belong under "What no store can know". A [second reading](second-reading-of-the-speed-work.md#the-pairs) moved none there. Each has a test that is expected to fail, but for the conversion, whose test counts its differences.
+Nine were listed when this was written. This says what stands in the way of each, and which may belong under "What no store can know". A [second reading](second-reading-of-the-speed-work.md#the-pairs) moved none there. Each has a test that is expected to fail, but for the conversion, whose test counts its differences.
 
 ## A million IDs in one split
 
@@ -55,7 +55,7 @@ Site b has entries 1 and 2, which islands a and c added apart. A reader brings t
 1. It has read only at c, and must get 1.
 2. It had 1 at a, which then deleted it and merged with c. It must not get 1 again.
 
-Site b has had the same packets. Site a could have warned it, which is [a trade](../bugs/reader-crossed-to-an-ended-stream.md).
+Site b has had the same packets. Site a now warns it, which is [a trade](../bugs/reader-crossed-to-an-ended-stream.md).
 
 ## Wrong clocks
 
@@ -71,7 +71,7 @@ I think that this breaks neither the brief nor the guarantees: the answer is tha
 
 ## A version that falls after a pin
 
-It is no pair; see [what failed](../bugs/version-fell-after-a-losers-deadline.md#a-third-shape-open).
+It was no pair, and [is fixed](../bugs/version-fell-after-a-losers-deadline.md#a-third-shape).
 
 ## The conversion
 

@@ -17,6 +17,7 @@ func (v *View) Stream(key []byte, b *Budget, now int64) *stream.Rows {
 		return rows
 	}
 	rows.EndedAt, rows.Ended, rows.Live = v.Head.StreamEndedAt(), v.Head.RunEnds(), v.Head.Live
+	rows.EndedApart = v.Head.EndedApart
 	if rows.Apart = v.Lacks != nil; rows.Apart && b.Here != nil {
 		rows.FromHere = func(name string) bool {
 			row := v.Row(name)

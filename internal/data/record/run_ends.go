@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 )
 
@@ -71,4 +72,33 @@ func readRunEnds(r *wire.Reader, stamp int64) (e RunEnds) {
 		e.last = append(e.last, RunEnd{r.Uint(), r.Uint(), stamp - r.Int()})
 	}
 	return e
+}
+
+// EndedApart reports whether a stream that ended since a time may still be on an island that has the one which shows.
+// That is ruled out if the log that ended it has begun this one afterwards, or if its life has been dropped.
+func (h *Head) EndedApart(since int64) bool {
+	type end struct {
+		by frontier.Dot
+		at int64
+	}
+	var ends []end
+	for i := range h.lives {
+		if l := &h.lives[i]; l.kind == TypeStream && !l.runs() {
+			ends = append(ends, end{l.notice, max(l.timer.deadline, l.wrote)})
+		}
+	}
+	for i := range h.removals {
+		if r := &h.removals[i]; r.kind == TypeStream {
+			ends = append(ends, end{r.dot, r.by.stamp})
+		}
+	}
+	var latest int64
+	for _, e := range ends {
+		latest = max(latest, e.at)
+	}
+	since = min(since, latest) // an ID can be ahead of the clock
+	return slices.ContainsFunc(ends, func(e end) bool {
+		isApart := func(birth rank) bool { return birth.dot.Origin != e.by.Origin || birth.dot.Seq < e.by.Seq }
+		return e.at >= since && slices.ContainsFunc(h.lives, func(l headLife) bool { return l.shows && slices.ContainsFunc(l.births, isApart) })
+	})
 }

@@ -56,9 +56,10 @@ func (a ID) asEnd() record.RunEnd {
 	return record.RunEnd{Tag: a.tag(), Number: a.number(), At: int64(a.ms)}
 }
 
-// mayBeForeign takes an ID from before an earlier stream's end. It reports whether another island may have given that, and still have its entries.
+// mayBeForeign takes an ID from before an earlier stream's end. It reports whether another island may still have its entries: one that
+// gave that ID, or one that has them beside the entries here. A reader that went on to those would lose all trace of the former.
 func (s *stream) mayBeForeign(cursor ID) bool {
-	return s.Apart && !s.Ended.Has(cursor.asEnd())
+	return s.Apart && (!s.Ended.Has(cursor.asEnd()) || s.EndedApart(int64(cursor.ms)))
 }
 
 // hasHadNone reports whether the reader of an unknown ID is sure to have had no entry that is here, and none that is still to come.
@@ -87,6 +88,9 @@ func (s *stream) renewedRefusal(way ID) string {
 
 // unknownRefusal is STALE for an ID that this copy may be about to get.
 func (s *stream) unknownRefusal(cursor ID) string {
+	if s.Ended.Has(cursor.asEnd()) && s.mayBeForeign(cursor) {
+		return "ERR " + s.lostPlace("its stream has ended here, but perhaps not on a node that is away. Go on from 0 and get some entries again only if you then read there")
+	}
 	if s.graph().byTag[cursor.tag()] == nil && int64(cursor.ms) > s.EndedAt && cursor.after(s.runs.top) {
 		return "STALE " + s.lostPlace("it may be newer than this node, or from a stream that has ended. Read again, or go on from 0 and get some entries again")
 	}

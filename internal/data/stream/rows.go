@@ -98,13 +98,14 @@ type Rows struct {
 	SetBy func(name string) frontier.Dot // the last write or delete of a row, even a hidden one
 	// Holds is nil if the copy has all the rows that its head names. Otherwise it reports whether the copy has
 	// those from the log that wrote one row: up to that row, or else from it onward.
-	Holds    func(name string, onward bool) bool
-	Lacks    func(frontier.Frontier) bool // if Holds is set: the copy lacks what some records have made of the key
-	Merges   bool                         // a merge is bringing some of those
-	EndedAt  int64                        // streams that were deleted, or have expired, gave IDs up to that time
-	Ended    record.RunEnds               // the last of those IDs
-	Apart    bool                         // another island may have given IDs that the copy has not heard of
-	FromHere func(name string) bool       // a node of this island wrote that row, which has come with its record. It may be nil
+	Holds      func(name string, onward bool) bool
+	Lacks      func(frontier.Frontier) bool // if Holds is set: the copy lacks what some records have made of the key
+	Merges     bool                         // a merge is bringing some of those
+	EndedAt    int64                        // streams that were deleted, or have expired, gave IDs up to that time
+	Ended      record.RunEnds               // the last of those IDs
+	EndedApart func(since int64) bool       // see record.Head
+	Apart      bool                         // another island may have given IDs that the copy has not heard of
+	FromHere   func(name string) bool       // a node of this island wrote that row, which has come with its record. It may be nil
 	// HasComeBack reports whether a renewal has brought back a row that some island had hidden. It is nil if none has.
 	HasComeBack func(name string) bool
 	Loose       bool // its graph may have forked

@@ -245,8 +245,8 @@ func TestAReaderThatGoesFromSiteToSiteGetsNoEntryAgainInSilence(t *testing.T) {
 	}
 }
 
-// This is an expected failure; see docs/known-issues.md. To the last site, the reader looks like one that has only had the second entry.
-func TestOpenAReaderThatCrossesTwiceGetsADeletedEntryAgain(t *testing.T) {
+// To the last site, the reader looks like one that has only had the second entry. So the first must warn it.
+func TestAReaderThatCrossesTwiceGetsNoDeletedEntryAgainInSilence(t *testing.T) {
 	sites, reader := newLogSites(3), follower{got: map[string]int{}}
 	deleter, unaware, third := sites[0], sites[1], sites[2]
 	deleter.write("XADD k * n first")
@@ -259,9 +259,7 @@ func TestOpenAReaderThatCrossesTwiceGetsADeletedEntryAgain(t *testing.T) {
 	deleter.merge(third.site)
 	deleter.tidy()
 	reader.read(deleter, 0)
-	if reader.read(unaware, 0); reader.repeatedInSilence && reader.got["second"] == 1 {
-		t.Log("expected failure: it got", reader.got)
-	} else {
+	if reader.read(unaware, 0); reader.repeatedInSilence || reader.got["second"] != 1 {
 		t.Errorf("it got %v; it was warned: %v", reader.got, reader.warned)
 	}
 }

@@ -125,7 +125,9 @@ type follower struct {
 	fell   bool
 
 	warned, repeatedInSilence bool // it does as an error says. A detour is no warning, since nothing may come again after it
-	warnedOfMore              bool // than that its ID may be from another island
+	warnedOfMore              bool // than that its ID may be from another island, or that the entry of its ID has been deleted
+	warnedOfIslands           bool // the former
+	last                      string
 }
 
 var wayOn = regexp.MustCompile(`[Gg]o on from (\S+)`)
@@ -134,13 +136,15 @@ func (f *follower) read(s logSite, count int) (any bool) {
 	reply := s.read("XREAD COUNT %d STREAMS k %s", count, cmp.Or(f.cursor, "0"))
 	if way := wayOn.FindStringSubmatch(strings.Join(reply, " ")); way != nil {
 		f.cursor, f.warned = way[1], f.warned || !strings.HasSuffix(strings.Join(reply, " "), "this side's first")
-		f.warnedOfMore = f.warnedOfMore || f.warned && !strings.Contains(strings.Join(reply, " "), "may be from another island")
+		ofIslands := strings.Contains(strings.Join(reply, " "), "may be from another island")
+		ofEnd := strings.Contains(strings.Join(reply, " "), "has ended here") && !slices.Contains(slices.Collect(maps.Values(s.entries())), f.last)
+		f.warnedOfIslands, f.warnedOfMore = f.warnedOfIslands || ofIslands, f.warnedOfMore || f.warned && !ofIslands && !ofEnd
 		return f.read(s, count)
 	}
 	for id, value := range entriesIn(reply) {
 		f.repeatedInSilence = f.repeatedInSilence || f.got[value] > 0 && !f.warned
 		f.fell = f.fell || id <= f.cursor
-		f.cursor, any = id, true
+		f.cursor, f.last, any = id, value, true
 		if f.got[value]++; !slices.Contains(s.read("XRANGE k %s %[1]s", id), value) {
 			f.got["an ID that names another entry"] = 2
 		}
@@ -248,9 +252,9 @@ func TestEveryReaderGetsEveryEntryOfAStream(t *testing.T) {
 					t.Fatalf("seed %d: reader %d has missed %s, and is at %s", seed, i, id, f.cursor)
 				}
 			}
-			// While a site is away, an ID that no deleted stream's head lists may be that site's. The warning costs the reader no entry.
+			// While a site is away, an ID that no deleted stream's head lists may be that site's, and that site may have missed the DEL. Either warning costs the reader no entry.
 			if stays && deletes && f.warned && !f.warnedOfMore {
-				cautioned, f.warned = cautioned+1, false
+				cautioned, f.warned = cautioned+bit(f.warnedOfIslands), false
 			}
 			if stays && (f.warned || slices.Max(slices.AppendSeq([]int{1}, maps.Values(f.got))) > 1 || f.fell && !removes && !deletes) {
 				t.Fatalf("seed %d: reader %d got %v; its IDs fell: %v; it was warned: %v", seed, i, f.got, f.fell, f.warned)

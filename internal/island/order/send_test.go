@@ -39,6 +39,25 @@ func TestOnlyASmallWindowIsResentWhenTheRouteMoves(t *testing.T) {
 	}
 }
 
+func TestALongPathWithNoQueueHoldsBackNoBurst(t *testing.T) {
+	f := newOffice(t, 1)
+	q, sent := f.requester, 0
+	q.SendUp = func(_ time.Duration, msg []byte) {
+		u, _ := readBundle(wire.NewReader(msg[1:]))
+		sent += len(u.requests)
+	}
+	for range 16 {
+		q.Submit(f.now, &Request{Ops: []record.Op{set("k", string(make([]byte, 1<<10)))}, Deadline: f.now + 2400*time.Millisecond})
+	}
+	for range 50 {
+		f.now += 10 * time.Millisecond
+		q.Step(f.now, Route{Confirmed: true, RoundTrip: 620 * time.Millisecond})
+	}
+	if sent != 16 {
+		t.Errorf("%d of 16 writes were sent within a round trip", sent)
+	}
+}
+
 // They may be retries that timed out at another keeper, so none is known to be overdue.
 func TestAFewHeldWritesGoAtOnce(t *testing.T) {
 	f := newOffice(t, 1)

@@ -36,7 +36,8 @@ func (q *Requester) windowIsFull(next *call) bool {
 	if q.coming != nil {
 		span = next.wholeLife() * 2 / 3
 	}
-	slow := time.Duration(q.answerTime) >= span/2 || time.Duration(w.took)-q.roundTrip >= span/4
+	// A long path alone is no queue. The rate is then only what apps have asked for, and would hold back their next burst.
+	slow := time.Duration(q.answerTime) >= max(span/2, q.roundTrip+span/4) || time.Duration(w.took)-q.roundTrip >= span/4
 	if q.current.open == 0 || !slow {
 		return false
 	}

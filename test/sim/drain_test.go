@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/role/cache"
 	"atoll/test/drill/scenario"
 )
 
@@ -62,10 +63,9 @@ func TestASlowDrainAfterASplitIsNoOverload(t *testing.T) {
 	}
 }
 
-// The standby's loop is on every write's way, and a site's held reads and writes would keep it busy just when the island has a backlog.
-func TestCachesLeaveTheNextStandbyBeforeItsEpochOpens(t *testing.T) {
-	const chain = `
-name: chain
+// Once a has left, b has the host and the standby, and passes the feed on to c.
+const threeInARow = `
+name: row
 seed: 1
 duration: 1s
 sites:
@@ -76,7 +76,10 @@ links:
   - {name: ab, between: [a, b], kind: radio, rtt: 12ms, jitter: 4ms, loss: 0.02, burst: 2, mbit: 50}
   - {name: bc, between: [b, c], kind: radio, rtt: 12ms, jitter: 4ms, loss: 0.02, burst: 2, mbit: 50}
 `
-	onSeeds(t, chain, Defaults(), func(b bench) {
+
+// The standby's loop is on every write's way, and a site's held reads and writes would keep it busy just when the island has a backlog.
+func TestCachesLeaveTheNextStandbyBeforeItsEpochOpens(t *testing.T) {
+	onSeeds(t, threeInARow, Defaults(), func(b bench) {
 		b.Run(5 * time.Second)
 		busy := b.Machine("b-1")
 		if b.now-busy.askedAt > time.Second {
@@ -89,6 +92,26 @@ links:
 		openedAt := b.now
 		if b.Run(2 * time.Second); busy.askedAt >= openedAt {
 			b.t.Errorf("the standby got commands %v into its epoch", busy.askedAt-openedAt)
+		}
+	})
+}
+
+// No proof counts until each keeper has said that it follows the new epoch, and leaves get other sites' news in batches.
+func TestAfterASplitLeavesReadAgainAProofAfterTheirKeeper(t *testing.T) {
+	onSeeds(t, threeInARow, Defaults(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.Run(2300 * time.Millisecond)
+		waits, began := map[string]time.Duration{}, b.now
+		for _, id := range []string{"b-0", "b-5"} {
+			b.Machine(id).Read(&cache.Read{Keys: [][]byte{[]byte("k")}, Done: func(a cache.Answer) {
+				if !a.Refusal.Given() {
+					waits[id] = b.now - began
+				}
+			}})
+		}
+		if b.Run(commandLimit); len(waits) < 2 || waits["b-0"] < 100*time.Millisecond || waits["b-5"] > waits["b-0"]+130*time.Millisecond {
+			b.t.Errorf("the reads waited %v", waits)
 		}
 	})
 }

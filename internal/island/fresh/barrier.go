@@ -199,6 +199,9 @@ func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
 	return leaves(host) && b.knownAt < dueAtBreak(now, last.Tree(host).RoundTrip(b.self), next) || slices.ContainsFunc(b.doubts.unsealed, hides)
 }
 
+// AwaitsAccounts reports that a member has yet to say that it follows this epoch, or what it holds.
+func (b *Barrier) AwaitsAccounts() bool { return b.doubts.unlisted }
+
 // Wary reports that the nodes which have just left may be an island. Its writes fall due only once the
 // split is real, unless this node stops counting. So the verdict must not outlast a freeze.
 func (b *Barrier) Wary() bool { return b.wary }

@@ -103,6 +103,13 @@ func (m *Mesh) holdBack(now time.Duration, old *View, news []*node) (prompt []*n
 	return prompt
 }
 
+// HurryNews has the next Step end the leaves' wait.
+func (m *Mesh) HurryNews(now time.Duration) {
+	if len(m.held.nodes) > 0 {
+		m.held.dueAt, m.due = now, now
+	}
+}
+
 // tellLeaves ends the wait of all.
 func (m *Mesh) tellLeaves(now time.Duration) {
 	m.sendHeld(now, m.neighbours)

@@ -182,7 +182,10 @@ func (n *Node) takeView(now time.Duration) {
 		n.view = v
 		n.noteVisitors()
 		n.elector.SetView(now, v)
-		n.barrier.SetView(now, v, n.elector.Rivals())
+		awaited := n.barrier.AwaitsAccounts()
+		if n.barrier.SetView(now, v, n.elector.Rivals()); awaited && !n.barrier.AwaitsAccounts() && !n.barrier.Passable(now) {
+			n.mesh.HurryNews(now) // the leaves' reads are waiting for the same accounts
+		}
 		n.keeping.policy.SetView(now, v)
 		n.room.gauge.SetView(v)
 		n.findRoute()

@@ -38,7 +38,11 @@ func (f *fake) slowly(gap time.Duration) {
 			}
 			f.waiting = nil
 			f.mu.Unlock()
+			if f.stopsAt.Load() != 0 {
+				f.runFor(gap)
+			}
 		}
+		f.stopsAt.Store(0)
 	}()
 }
 
@@ -148,6 +152,7 @@ func TestAStreamIsSlowedAndNotRefused(t *testing.T) {
 			input := append(bytes.Repeat(encode(stream.command), stream.n), stream.end...) // before any clock runs
 			t.Parallel()
 			f := start(t, Config{Timeout: stream.timeout * slowdown})
+			f.runFor(stream.gap * slowdown)
 			f.slowly(stream.gap * slowdown)
 			c := f.dial()
 			c.SetDeadline(time.Now().Add(20 * time.Second * slowdown))

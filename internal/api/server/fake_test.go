@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"strconv"
 	"strings"
@@ -44,6 +45,7 @@ type fake struct {
 	lead            atomic.Int64                // of its mesh clock
 	pause           atomic.Int64                // for which the next reader of its clock is held up
 	drag            atomic.Int64                // for which every reader is
+	stopsAt, lost   atomic.Int64                // where its clock waits, if not 0, and for how long it has; see runFor
 	givenUp         atomic.Int32
 	allowance       atomic.Pointer[order.Allowance]
 	held            atomic.Pointer[frontier.Frontier]
@@ -99,7 +101,20 @@ func start(t testing.TB, cfg Config) *fake {
 
 func (f *fake) Now() time.Duration {
 	time.Sleep(time.Duration(f.pause.Swap(0) + f.drag.Load()))
-	return time.Since(f.born) + time.Hour
+	return f.clock()
+}
+
+func (f *fake) clock() time.Duration {
+	stopsAt, lost := time.Duration(cmp.Or(f.stopsAt.Load(), math.MaxInt64)), time.Duration(f.lost.Load())
+	return min(time.Since(f.born)+time.Hour-lost, stopsAt)
+}
+
+// runFor lets the clock go on by d and no further, so that a stall of the test's process is none of the node's.
+func (f *fake) runFor(d time.Duration) {
+	if now := f.clock(); now == time.Duration(f.stopsAt.Load()) {
+		f.lost.Store(int64(time.Since(f.born) + time.Hour - now))
+	}
+	f.stopsAt.Store(int64(f.clock() + d))
 }
 
 func (f *fake) Serving(now time.Duration) bool          { return f.Fresh(now) }
@@ -186,15 +201,19 @@ func (f *fake) Write(r *order.Request) {
 		return
 	}
 	f.waiting = append(f.waiting, r)
-	left := r.Deadline - f.early - f.Now()
+	f.expireAtLocked(r.Deadline-f.early, r.Deadline)
+}
+
+func (f *fake) expireAtLocked(at, deadline time.Duration) {
+	left := at - f.clock()
 	if left <= 0 {
-		f.expireLocked(r.Deadline)
+		f.expireLocked(deadline)
 		return
 	}
 	time.AfterFunc(left, func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.expireLocked(r.Deadline)
+		f.expireAtLocked(at, deadline)
 	})
 }
 

@@ -55,6 +55,12 @@ So a job's value crosses the feed twice. Each keeper could have kept it from its
 | 2 | Yes | 1,787 | 0 | 0 | 3 |
 | 3 | No | 5,130 | 0 | 0 | 30 |
 | 4 | Yes | 18,264 | 0 | 0 | 21 |
+| 5, under the race detector | Yes | 8,802 | 0 | 0 | 14 |
+| 6 | No | 5,388 | 0 | 0 | 27 |
+| 7 | Yes | 15,684 | 0 | 0 | 18 |
+| 6, before the change | No | 5,418 | 27 | 0 | |
+
+So about as many jobs as before reach no worker, but now they can be found. From seed 5 on, the script also checks that none is of the one workers' node that never dies. None of these runs found [the loss of two pops in doubt](../bugs/two-pops-in-doubt-lost-their-job.md), which takes three islands.
 
 ## Left
 

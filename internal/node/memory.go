@@ -49,7 +49,9 @@ func (h haste) after(now time.Duration, usual uint64) haste {
 	case period > 4*hastyPeriod:
 		h.headroom = h.headroom * uint64(4*hastyPeriod/time.Millisecond) / uint64(period/time.Millisecond)
 	}
-	h.collectedAt = now
+	if h.collectedAt = now; h.headroom < usual {
+		h.headroom = 0
+	}
 	return h
 }
 

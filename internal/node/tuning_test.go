@@ -45,7 +45,7 @@ func TestHeadroomGrowsOnlyWhileCollectionsComeInHaste(t *testing.T) {
 		period time.Duration
 		mib    uint64
 	}{{10 * hastyPeriod, 0}, {2 * hastyPeriod, 0}, {hastyPeriod * 3 / 10, 16}, {hastyPeriod * 6 / 10, 32}, {hastyPeriod * 9 / 10, 48},
-		{3 * hastyPeriod, 48}, {8 * hastyPeriod, 24}, {120 * hastyPeriod, 0}} {
+		{3 * hastyPeriod, 48}, {8 * hastyPeriod, 24}, {restPeriod, 0}} {
 		now += step.period
 		if pace = pace.after(now, 8*mib); pace.headroom/mib != step.mib {
 			t.Fatalf("%d MiB after %+v", pace.headroom/mib, step)

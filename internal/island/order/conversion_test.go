@@ -156,6 +156,23 @@ func TestOldIslandsConvertApartAndThenJoinAsTheyWouldHave(t *testing.T) {
 	}
 }
 
+// This is an expected failure; see docs/known-issues.md. No merge is left to do, so a store should show just what it showed.
+func TestOpenAKeyThatBothSidesWroteShowsAnotherValueAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	differ := 0
+	for _, h := range readOldHistories(t) {
+		now := h.Now - 2
+		was, is := h.Merged, convert(t, 10, &now, h.Merged).afterChores(true)
+		if is.Shown != was.Shown || is.Shown != 0 && is.Deadline != was.Deadline || was.Listed&^(is.Listed|is.Shown) != 0 {
+			differ++
+			t.Logf("expected failure: it shows %b and lists %b, for %b and %b: %s", is.Shown, is.Listed, was.Shown, was.Listed, h.Steps)
+		}
+	}
+	if differ == 0 {
+		t.Error("none differs: try new histories, and take it off the known issues")
+	}
+}
+
 // Old bytes can come from anywhere, in a carried file.
 func FuzzOldChunks(f *testing.F) {
 	for _, h := range readOldHistories(f)[:200] {

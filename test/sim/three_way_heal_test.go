@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"atoll/internal/role/cache"
 )
 
 const threeNearSites = `
@@ -54,4 +56,27 @@ func TestNoNodeListsAReplacedValueAsThreeIslandsHeal(t *testing.T) {
 			b.awaitValues(key, "last in b-1", "last in a-1", "last in c-1")
 		}
 	}, 7, 28, 29, 38, 66)
+}
+
+// The feed can bring all of a short log before the merge opens. A session may have that write in its token, and must find it.
+func TestAListingThatComesBeforeTheMergeOpensWaitsForItsLoser(t *testing.T) {
+	onSeeds(t, threeNearSites, rareCheckpoints(), func(b bench) {
+		b.Run(3 * time.Second)
+		b.Do("{do: split, sides: [[c], [rest]]}")
+		b.Run(4 * time.Second)
+		b.set("c-1", "k", "earlier")
+		b.Run(300 * ms)
+		b.set("a-1", "k", "later")
+		b.Do("{do: heal}")
+		m, listed := b.Machine("a-1"), -1
+		b.awaitInstant("a-1 has both values", func() bool { return m.Node.Store().State([]byte("k")).Forked() })
+		m.Read(&cache.Read{Keys: [][]byte{[]byte("k")}, Conflicts: true, Done: func(a cache.Answer) {
+			if !a.Refusal.Given() {
+				listed = len(a.Infos[0].Conflicts)
+			}
+		}})
+		if b.Run(time.Second); listed != 1 {
+			b.t.Errorf("it lists %d conflicts", listed)
+		}
+	})
 }

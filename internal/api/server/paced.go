@@ -13,6 +13,9 @@ import (
 // gateWidth is how many connections may be through one gate. Thousands at once would leave the node's loop no processor.
 const gateWidth = 2
 
+// wordEvery is how often a listing of conflicts looks whether a merge has opened.
+const wordEvery = 10 * time.Millisecond
+
 var errBusy, errOnItsWay = errors.New(refusal.ReaderBusy.String()), errors.New(refusal.OnItsWay.String())
 
 // gates bound the scans, large reads of members and reads of history that connections do on the node's own copy. A read of
@@ -63,8 +66,22 @@ func (p paced) readHistory(turn func() bool) (inTime bool) {
 	return p.through(p.c.server.gates.fresh, func() bool { done = turn(); return true }) && (done || p.through(p.c.server.gates.long, turn))
 }
 
+// Inspect waits for word of a new loser's log; see store.Inspection.Early.
 func (p paced) Inspect(key []byte) store.Info {
 	p.c.leave()
+	for {
+		info, early := p.inspect(key)
+		if !early {
+			return info
+		}
+		time.Sleep(wordEvery)
+		if p.c.now = p.c.server.backend.Now(); p.c.now >= p.deadline {
+			return store.Info{Err: errOnItsWay}
+		}
+	}
+}
+
+func (p paced) inspect(key []byte) (_ store.Info, early bool) {
 	part := p.part
 	part.Now = p.c.now
 	if part.Room = maxReplyBytes; part.Paged {
@@ -77,12 +94,12 @@ func (p paced) Inspect(key []byte) store.Info {
 	if i.Short() {
 		i.Turn()
 	} else if !p.readHistory(i.Turn) {
-		return store.Info{Err: errBusy}
+		return store.Info{Err: errBusy}, false
 	}
 	if part.Guards {
 		p.judgeVersion(key, &i.Info)
 	}
-	return i.Info
+	return i.Info, i.Early && !part.Take
 }
 
 // judgeVersion comes after a key's version has been read; see fresh.Gate.LacksRows.

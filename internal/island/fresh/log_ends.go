@@ -19,12 +19,17 @@ type logEnds struct {
 }
 
 // Accounted is the named records for which the rest of their log is named too, as far as any member has it.
-// It leaves out all of an island's while some of those are coming.
-func (b *Barrier) Accounted(coming frontier.Frontier) frontier.Frontier {
-	records := b.ends.known
+func (b *Barrier) Accounted() frontier.Frontier { return b.ends.known }
+
+// Unfinished is the records that a copy has yet to get, with all that come before them in their logs or on their islands.
+func (b *Barrier) Unfinished(held frontier.Frontier) (records frontier.Frontier) {
+	coming := b.Unmerged(held)
+	for _, r := range coming {
+		records = records.Add(frontier.Range{Origin: r.Origin, First: 1, Last: r.Last})
+	}
 	for _, side := range b.ends.sides {
 		if len(side.Intersect(coming)) > 0 {
-			records = records.Minus(side)
+			records = records.Union(side)
 		}
 	}
 	return records

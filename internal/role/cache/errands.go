@@ -71,10 +71,10 @@ func (f *Front) stepErrands(now time.Duration) {
 	})
 }
 
-func (f *Front) endErrand(now time.Duration, j *job) {
+func (f *Front) endErrand(now time.Duration, j *job) bool {
 	res := j.errand.res
 	res.dated, res.held, j.errand = true, j.errand.held, nil
-	f.finish(now, j, res, f.Replica.Seen(), false)
+	return f.finishListing(now, j, res)
 }
 
 func (f *Front) searchOffLoop(j *job, search *store.Search, held frontier.Frontier) {
@@ -88,8 +88,8 @@ func (f *Front) searchOffLoop(j *job, search *store.Search, held frontier.Fronti
 	})
 }
 
-// inspectLocally reads keys with their histories from this node's whole copy.
-func (f *Front) inspectLocally(now time.Duration, j *job, held frontier.Frontier) {
+// inspectLocally reads keys with their histories from this node's whole copy, or reports that j must wait.
+func (f *Front) inspectLocally(now time.Duration, j *job, held frontier.Frontier) bool {
 	part, short := j.part, true
 	part.Now = now
 	if part.Room = MaxAnswerBytes; part.Paged {
@@ -104,7 +104,7 @@ func (f *Front) inspectLocally(now time.Duration, j *job, held frontier.Frontier
 		if coming := false; part.Guards {
 			if i.Partial, coming = f.Lease.Gate().LacksRows(f.Replica.Store(), key, f.Replica.Seen()); coming {
 				f.end(now, j, refusedAs(refusal.OnItsWay))
-				return
+				return true
 			}
 		}
 		r.all, r.size, short = append(r.all, i), r.size+i.State.Size(), short && i.Short()
@@ -112,14 +112,27 @@ func (f *Front) inspectLocally(now time.Duration, j *job, held frontier.Frontier
 	}
 	if !short {
 		f.beginErrand(j, held, r.turn)
-		return
+		return true
 	}
 	res, done := r.turn()
 	for !done {
 		res, done = r.turn()
 	}
 	f.budget.charge(j, r.size/bytesPerWork)
-	f.finish(now, j, res, f.Replica.Seen(), false)
+	return f.finishListing(now, j, res)
+}
+
+// finishListing reports false if j must first wait for word of a new loser's log; see store.Inspection.Early.
+func (f *Front) finishListing(now time.Duration, j *job, res result) bool {
+	switch {
+	case !res.early || j.part.Take:
+		f.finish(now, j, res, f.Replica.Seen(), false)
+	case now-j.arrived < floorWait:
+		return false
+	default:
+		f.end(now, j, refusedAs(refusal.OnItsWay))
+	}
+	return true
 }
 
 // inspections are those of one job.
@@ -147,7 +160,7 @@ func (r *inspections) turn() (_ result, done bool) {
 			return refusedAs(refusal.AnswerTooLarge), true
 		}
 		r.res.readings.add(r.maker.Of(i.State))
-		r.res.histories = append(r.res.histories, i.Info)
+		r.res.histories, r.res.early = append(r.res.histories, i.Info), r.res.early || i.Early
 		work += i.Work()
 	}
 	return r.res, true

@@ -47,7 +47,7 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 	case j.query != nil:
 		return f.listLocally(now, j, held)
 	case j.conflicts && !partial && !j.noHistory:
-		f.inspectLocally(now, j, held)
+		return f.inspectLocally(now, j, held)
 	case found != nil:
 		f.finish(now, j, f.withFound(j, held, found), f.Replica.Seen(), partial)
 	default:

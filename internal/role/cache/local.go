@@ -78,7 +78,7 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 	case (j.query != nil || j.queries != nil) && partial:
 		f.end(now, j, refusedAs(refusal.NoKeeper))
 	case j.errand != nil && j.errand.stands(f, b):
-		f.endErrand(now, j)
+		return f.endErrand(now, j)
 	case !f.budget.allows(j):
 		return false
 	default:

@@ -20,6 +20,7 @@ type result struct {
 	under     *record.Floor // for the states' versions. It does not travel
 	// newest says that the source had all that this node has shown, so no reading can be older. Nor does this travel.
 	newest bool
+	early  bool // see finishListing
 	shared bool // with the keepers below; see noteSaved
 
 	// A bare result leaves out states that are too large to send. That of a read has values instead.

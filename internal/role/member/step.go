@@ -86,8 +86,7 @@ func (n *Node) stepLinks(now, next time.Duration) time.Duration {
 }
 
 func (n *Node) stepFeed(now time.Duration) {
-	coming := n.barrier.Unmerged(n.replica.Held())
-	n.replica.Store().Await(n.barrier.Accounted(coming), coming, n.barrier.Following().Start.Origin)
+	n.replica.Store().Await(n.barrier.Accounted(), n.barrier.Unfinished(n.replica.Held()), n.barrier.Following().Start.Origin)
 	n.feed.SetParent(now, n.feedParent())
 	n.feed.Pause(now, n.sentTo.Thin)
 	fetching := n.whole() || n.keeping.policy.Fetching(now) || n.elector.Following().Partial != nil

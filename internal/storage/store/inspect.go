@@ -80,6 +80,9 @@ func (s *Store) Size(key []byte) int {
 type Inspection struct {
 	Info  // whole once Turn has reported true
 	State record.State
+	// Early says that it leaves out a loser whose island has yet to say where its log ends. That log may have come whole, and
+	// the reader's token may have the loser. Word comes soon, so a reader should wait.
+	Early bool
 
 	listing record.State // without the losers that it holds back
 	walk
@@ -138,10 +141,8 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 		i.beginMembers(key)
 	}
 	i.Shares = i.State.UnitsBySite()
-	if i.listing = i.State; i.holdsBack() {
-		i.listing = s.history.orphans.withoutPassing(i.State)
-	}
-	if !part.Count { // a count shows no value, so one that only passes by in a merge need not stay
+	if i.listing = i.State; !part.Count { // a count shows no value, so one that only passes by in a merge need not stay
+		i.listing = i.withoutPassing(i.State)
 		s.history.orphans.noteListed(i.listing)
 	}
 	i.Type = i.State.Type()

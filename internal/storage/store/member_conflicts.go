@@ -109,6 +109,7 @@ func (s *Store) suspectFrom(snapshot int, key []byte, from string) (least []byte
 func (i *Inspection) addMember(row *Inspection) {
 	m := i.members
 	i.Err, i.Count, i.work, m.after = row.Err, i.Count+row.Count, i.work+row.work+1, ""
+	i.Early = i.Early || row.Early
 	t, _, name := record.SplitRowKey(m.row)
 	for _, c := range slices.Backward(row.Conflicts) {
 		c.Version = record.MemberVersion(c.Version, t, name)
@@ -137,7 +138,7 @@ func (i *Inspection) underHead(row []byte, snapshot int) {
 	head := i.store.collections.judging(new(state.Head()))
 	for _, loser := range head.Lost(t, head.Unaged(t, i.State, i.horizon)) {
 		orphans := &i.store.history.orphans
-		if i.holdsBack() && orphans.passing(loser.Dot) {
+		if i.holdsBack(loser.Dot) {
 			continue
 		}
 		if i.found = append(i.found, &outlined{loser: loser}); !i.part.Count && orphans.review > 0 && !head.Within(orphans.merged) {

@@ -16,4 +16,6 @@
 
 **A second cause.** The rule went by one log. If an island's leaders restarted between the two values, the first value's log had soon come whole, and the second was in the next log. So all that one island brings to a merge now counts together (`TestListingConflictsInAMergeKeepsNoValueThatALaterLogReplaces`, 4 of 4 seeds before, 0 of 20 after). It takes a restart in the last 4 s of a split, since older records come in a parcel, as whole states. My first five scripts missed that window, and passed.
 
+**My fix made another test flaky.** `TestConflictsAreListedRestoredAndDismissed` in `client` takes a token across the heal, and lists at once. The feed had brought the whole log, the opening had not come, and the list was empty: 4 of 6 series of 10 runs failed. The old rule had the same gap until the next proof. A listing that leaves out a loser only for want of word now waits for that, and gets `STALE` if its time runs out. Then 72 of 72 passed (`TestAListingThatComesBeforeTheMergeOpensWaitsForItsLoser`). I had looped only the test that I was mending, and found this by reading every test that lists after a heal.
+
 **A wrong step.** I first took the real test's polling for the cause, and made it await the counter first; 40 of 40 then passed. A second reader showed that the manual promises what the old test checks, so it is as it was.

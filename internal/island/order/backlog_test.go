@@ -144,3 +144,20 @@ func TestMostOfABacklogStaysWhereARetryCanPassIt(t *testing.T) {
 		t.Errorf("%d of %d writes are on their way", sent, all)
 	}
 }
+
+// Busy relays make a far keeper's answers slow, while the host has time to spare.
+func TestASplitsBacklogGoesAtThreeTimesItsRateThoughAnswersAreSlow(t *testing.T) {
+	const answerTime, stall, perStep = 400 * time.Millisecond, 2 * time.Second, 30
+	f := newOffice(t, 1)
+	f.requester.SendUp = func(time.Duration, []byte) {}
+	f.requester.answerTime = smoothed(answerTime)
+	for start := f.now; f.now < start+stall+answerTime; f.now += 10 * time.Millisecond {
+		for node := range perStep {
+			f.requester.Submit(f.now, &Request{Ops: []record.Op{set(fmt.Sprint(f.now), "v")}, Writer: record.Writer(node), Deadline: f.now + 3*time.Second})
+		}
+		f.requester.Step(f.now, Route{Confirmed: f.now >= start+stall})
+	}
+	if speed := float64(f.requester.current.open) / (perStep * 100 * answerTime.Seconds()); speed < 2.5 || speed > 3.1 {
+		t.Errorf("in one answer's time it sent %.1f times what came", speed)
+	}
+}

@@ -22,6 +22,8 @@ const (
 	drainTime, fewWrites = 300 * time.Millisecond, 32
 	// A backlog has as many writes on their way as came in flightSpan, and enough more to cross its path at drainSpeed times their rate.
 	flightSpan, drainSpeed = 400 * time.Millisecond, 4
+	// After a split it keeps splitSpeed however slow its answers, with up to longestFlight on its way.
+	splitSpeed, longestFlight = 3, 1300 * time.Millisecond
 	// On a longer path credit comes too late to hold both ways of a link nearly full, so requests keep the slack of their headers.
 	longestGathering = 300 * time.Millisecond
 	// These bound what is on its way, whatever the credit.
@@ -212,6 +214,9 @@ func (q *Requester) flightIsFull(now time.Duration) bool {
 		return false
 	}
 	calls, span := q.current.onTheirWay(), max(flightSpan+drainSpeed*q.roundTrip, q.answerBound(now)*5/4)
+	if now < q.demand.drainedBy && q.coming == nil { // or the near sites would take the host, and far ones' retries run out of time too
+		span = max(span, min(splitSpeed*time.Duration(q.answerTime), longestFlight))
+	}
 	return len(calls) > 0 && float64(q.ordinaryBytes-calls[0].behind) > q.Credit.Usual()*span.Seconds()
 }
 

@@ -1,6 +1,6 @@
 # The wrong answers that are left
 
-Nine were listed when this was written. This says what stands in the way of each, and which may belong under "What no store can know". A [second reading](second-reading-of-the-speed-work.md#the-pairs) moved none there. Each has a test that is expected to fail, but for the conversion, whose test counts its differences.
+Nine were listed when this was written. This says what stands in the way of each, and which may belong under "What no store can know". A [second reading](second-reading-of-the-speed-work.md#the-pairs) moved none there. Each that is left has a test that is expected to fail.
 
 ## A million IDs in one split
 
@@ -32,6 +32,8 @@ Node x confirms a write at 0 s. Its snapshot is from just before, and its neighb
 
 Any shorter interval leaves a window, so I changed neither. What x did before its last contact is harmless, since others have it. The harm is from what it did afterwards, which is the accepted trade of a later snapshot.
 
+Telling the age with every packet would close the first shape, and protect nobody more. The harm needs x to go on after its last contact, and a snapshot from 0.1 s later then does the same, unseen by any rule. In the test that shows this row, `NOT_SAVED` is even true: it shows only that the snapshot went unnoticed.
+
 ## Keepers that serve before their link is back
 
 Site a saves `SET n 100`, and its link fails before any other site has that. It loses power 60 ms later. Site b counts `n` from 40 to 41. Site a starts, and serves 100 for an hour before the link is back.
@@ -41,7 +43,14 @@ Site a saves `SET n 100`, and its link fails before any other site has that. It 
 
 The disks and packets are the same. In run 2 a confirmed `SET` has stood on one side of a long split, and the rule of merges lets it beat the increments. In run 1 the unanswered write has taken effect in that island, where its condition held, which the guarantees allow. So 100 is right in both, and 41 would undo a value that apps have read for an hour. The same holds for a tail that another island has taken over.
 
-The other shapes of that line are no pair. A keeper could offer its keys' states in the place of its last batches, which would need neither the logs nor a cap.
+The second reading told those runs apart, by a note that the host would sync before it confirms such a write. That does not help, since two more runs remain, in both of which the `OK` had not left:
+
+1. In those 60 ms, an app on one of site a's keepers read 100.
+2. None did.
+
+No disk records a read. In run 1 that keeper must not go back to 40, so the site serves 100, and the write has then taken effect in its island. The only other safe answer is to refuse, until the heal, each key that its last batches have set. That is **a trade,** and would stop a site after every power cut in which its link is slow to return.
+
+The other shapes of that line are no pair. One, a host that has restarted too, [is fixed](late-tails.md#what-crashed-keepers-had-shown). For the checkpoint and the 4 MiB, a keeper could offer its keys' states in the place of its last batches. That needs a new request, and would send a whole backlog twice while the keeper serves nothing. It was not built, and neither shape has a script of its own.
 
 | Also considered | Why not |
 |---|---|
@@ -75,4 +84,4 @@ It was no pair, and [is fixed](../bugs/version-fell-after-a-losers-deadline.md#a
 
 ## The conversion
 
-It needs [the old rules for uniting heads](converting-old-data.md), about 450 lines, and was not begun.
+It needs [the old rules for uniting heads](converting-old-data.md), about 450 lines, and was not begun. On a second look those rest on the old groups, pins and lives too, and the old rules for rows would have to come with them. `TestOpenAKeyThatBothSidesWroteShowsAnotherValueAfterAnUpgrade` shows three such keys among the saved histories.

@@ -160,10 +160,10 @@ func TestEveryReaderGetsEveryEntryOfAStream(t *testing.T) {
 	for seed := range *histories / 6 {
 		seeds = append(seeds, seed)
 	}
-	cautioned := 0
+	cautioned, ofIslands := 0, 0
 	defer func() {
-		if cautioned > len(seeds)/10 {
-			t.Errorf("%d readers that stayed on their sites were warned", cautioned)
+		if cautioned > len(seeds)/4 || ofIslands > len(seeds)/10 {
+			t.Errorf("%d readers that stayed on their sites were warned, %d of them of another island", cautioned, ofIslands)
 		}
 	}()
 	for _, seed := range seeds {
@@ -254,7 +254,7 @@ func TestEveryReaderGetsEveryEntryOfAStream(t *testing.T) {
 			}
 			// While a site is away, an ID that no deleted stream's head lists may be that site's, and that site may have missed the DEL. Either warning costs the reader no entry.
 			if stays && deletes && f.warned && !f.warnedOfMore {
-				cautioned, f.warned = cautioned+bit(f.warnedOfIslands), false
+				cautioned, ofIslands, f.warned = cautioned+1, ofIslands+bit(f.warnedOfIslands), false
 			}
 			if stays && (f.warned || slices.Max(slices.AppendSeq([]int{1}, maps.Values(f.got))) > 1 || f.fell && !removes && !deletes) {
 				t.Fatalf("seed %d: reader %d got %v; its IDs fell: %v; it was warned: %v", seed, i, f.got, f.fell, f.warned)

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"time"
@@ -13,8 +14,9 @@ import (
 // end a doubt, since the write may be in another island for as long as a split lasts.
 const floorsKept = 1 << 16
 
-// failuresKept is for how many milliseconds a node expects the retry of a write.
-const failuresKept = 1000
+// failuresKept is for how many milliseconds a node expects the retry of a write. On a busy
+// connection the refusal waits for earlier replies, and the retry for earlier commands.
+const failuresKept = 2500
 
 // Floors lifts a node's writes to a key above those that this node has given up on. A session
 // does that itself once it has the answer. But by then a pipeline has more on their way, and
@@ -32,7 +34,11 @@ func (f *Floors) Note(cameAt, now time.Duration, s Session, ops []record.Op, o O
 	if o.Fate != Saved && s.Writer == f.Own {
 		f.failed.age(now.Milliseconds(), failuresKept)
 		f.failed.bound(floorsKept)
-		f.failed.put(keyLane(f.Own, ops[0].Key), cameAt-time.Duration(ops[0].Waited)*time.Millisecond)
+		first := cameAt - time.Duration(ops[0].Waited)*time.Millisecond
+		for i := range ops {
+			lane := keyLane(f.Own, ops[i].Key)
+			f.failed.put(lane, min(first, cmp.Or(f.failed.get(lane), first)))
+		}
 	}
 	if o.Fate != Refused && s.Writer == f.Own {
 		f.moves.noteRequest(ops)
@@ -63,8 +69,10 @@ func (f *Floors) MarkRetry(cameAt time.Duration, s Session, ops []record.Op) {
 		return
 	}
 	f.failed.age(cameAt.Milliseconds(), failuresKept)
-	if first := f.failed.get(keyLane(f.Own, ops[0].Key)); first != 0 {
-		ops[0].Waited = uint16(min(max((cameAt-first).Milliseconds(), 1), math.MaxUint16))
+	for i := range ops {
+		if first := f.failed.get(keyLane(f.Own, ops[i].Key)); first != 0 {
+			ops[0].Waited = max(ops[0].Waited, uint16(min(max((cameAt-first).Milliseconds(), 1), math.MaxUint16)))
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package credit
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// Between sites, bulk work begins at firstRate, or at twice the rate of the keeper's ordinary writes, so that all backlogs drain abreast.
 	// It doubles in the time that word of a queue takes to come.
 	firstRate = 128 << 10
+	// writerMemory is longer than a write is held.
+	writerMemory = 4 * time.Second
 	// savedBytes is how much ordinary credit outlasts a stall. So few bytes fill no link.
 	savedBytes = 16 << 10
 )
@@ -78,8 +81,14 @@ func (a *Account) Came(now time.Duration, from record.Writer, size int, retry bo
 	return true
 }
 
+// Nodes is how many have lately made ordinary writes through the keeper, or 1.
+func (a *Account) Nodes() int { return min(max(len(a.paidTo), 1), math.MaxUint8) }
+
 // Fill comes before a round of spending.
 func (a *Account) Fill(now time.Duration) {
+	if now/time.Second != a.filledAt/time.Second {
+		maps.DeleteFunc(a.paidTo, func(_ record.Writer, to time.Duration) bool { return now-to > writerMemory })
+	}
 	elapsed := now - a.filledAt
 	a.came *= max(1-elapsed.Seconds(), 0)
 	first := max(2*a.came, firstRate)
@@ -94,7 +103,8 @@ func (a *Account) Fill(now time.Duration) {
 	case a.bulk.tokens >= 0 && a.tried > first: // the links may have changed by the time that it is next needed
 		a.tried = max(a.tried*math.Exp2(-doublings/16), first)
 	}
-	a.all.rate, a.bulk.rate, a.filledAt = cmp.Or(a.granted.all, unlimited), min(a.tried, cmp.Or(a.granted.bulk, unlimited)), now
+	a.all.rate = max(float64(a.Nodes())*cmp.Or(a.granted.all, unlimited), leastRate)
+	a.bulk.rate, a.filledAt = min(a.tried, cmp.Or(a.granted.bulk, unlimited)), now
 	a.large.rate = cmp.Or(a.granted.large, unlimited)
 	for _, b := range [...]*bucket{&a.all, &a.bulk, &a.large} {
 		b.fill(min(elapsed, 2*tick))

@@ -80,7 +80,7 @@ type Granter struct {
 
 // A grant is in bytes a second, for each keeper.
 type grant struct {
-	all    float64
+	all    float64 // but this is for each node that writes through it, or a large site would bear all of a shortage
 	bulk   float64 // beside its ordinary writes
 	large  float64 // the part of that for requests over BulkBytes
 	pacing bool    // the host is getting such requests

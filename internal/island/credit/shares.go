@@ -14,6 +14,7 @@ type senders []sender
 // A Sending is some of a keeper's requests.
 type Sending struct {
 	Keeper             uint64
+	Nodes              int // that write through it
 	Bytes, Bulk, Large int // in all, as bulk work, and in requests over BulkBytes
 }
 
@@ -28,13 +29,13 @@ func (ss *senders) note(more Sending) {
 		i, *ss = len(*ss), append(*ss, sender{})
 	}
 	s := &(*ss)[i]
-	s.Sending = Sending{more.Keeper, s.Bytes + more.Bytes, s.Bulk + more.Bulk, s.Large + more.Large}
+	s.Sending = Sending{more.Keeper, max(more.Nodes, 1), s.Bytes + more.Bytes, s.Bulk + more.Bulk, s.Large + more.Large}
 }
 
 func (ss *senders) step(elapsed time.Duration) {
 	follow := func(rate float64, bytes int) float64 { return rate + (float64(bytes)/elapsed.Seconds()-rate)/4 }
 	for i, s := range *ss {
-		(*ss)[i] = sender{Sending{Keeper: s.Keeper}, follow(s.all, s.Bytes), follow(s.bulk, s.Bulk), follow(s.large, s.Large)}
+		(*ss)[i] = sender{Sending{Keeper: s.Keeper, Nodes: s.Nodes}, follow(s.all, s.Bytes), follow(s.bulk, s.Bulk), follow(s.large, s.Large)}
 	}
 	*ss = slices.DeleteFunc(*ss, func(s sender) bool { return s.all < 1 })
 }
@@ -62,16 +63,32 @@ func (ss senders) divide(room, last grant) grant {
 		}
 		return FairShare(rates, room, last)
 	}
-	return grant{share(room.all, last.all, func(s sender) float64 { return s.all }), share(room.bulk, last.bulk, func(s sender) float64 { return s.bulk }),
+	return grant{ss.byNode(room.all, last.all), share(room.bulk, last.bulk, func(s sender) float64 { return s.bulk }),
 		share(room.large, last.large, func(s sender) float64 { return s.large }), room.pacing, room.ordinary}
+}
+
+// byNode is each writing node's share of a room.
+func (ss senders) byNode(room, last float64) float64 {
+	if room == unlimited {
+		return room
+	}
+	var rates []float64
+	for _, s := range ss {
+		rates = append(rates, slices.Repeat([]float64{s.all / float64(s.Nodes)}, s.Nodes)...)
+	}
+	return max(evenShare(rates, room, last), 1)
 }
 
 // FairShare is the rate for each at which all together fill the room. What the lighter ones leave goes to the others.
 // One that sends about as much as the last share, or as the heaviest, may want any amount.
 func FairShare(rates []float64, room, last float64) float64 {
+	return max(evenShare(rates, room, last), leastRate)
+}
+
+func evenShare(rates []float64, room, last float64) float64 {
 	slices.Sort(rates)
 	for len(rates) > 1 && rates[0] < min(min(last, rates[len(rates)-1])*2/3, room/float64(len(rates))) {
 		room, rates = room-rates[0], rates[1:]
 	}
-	return max(room/float64(max(len(rates), 1)), leastRate)
+	return room / float64(max(len(rates), 1))
 }

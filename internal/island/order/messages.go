@@ -84,6 +84,7 @@ type bundle struct {
 	epoch       epoch.Tag
 	ticket      uint64
 	round       uint64 // see sender
+	nodes       int    // that write through the requester
 	bulk, large int    // of its bytes; see credit.Sending
 	// floor is the requester's oldest open request. It has given up on any earlier one.
 	floor    uint64
@@ -104,7 +105,7 @@ type bundle struct {
 
 // appendHeader starts a bundle's message. The encoded requests follow, to its end.
 func (u bundle) appendHeader(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(wire.AppendFixed(append(b, wire.KindRequests), u.ticket), uint64(u.bulk)), uint64(u.large))
+	b = wire.AppendUint(wire.AppendUint(wire.AppendFixed(append(b, wire.KindRequests, byte(u.nodes)), u.ticket), uint64(u.bulk)), uint64(u.large))
 	b = wire.AppendUint(wire.AppendFixed(b, uint64(u.epoch)), u.round)
 	return u.coming.append(wire.AppendUint(wire.AppendUint(b, u.floor), u.first-u.floor))
 }
@@ -112,11 +113,11 @@ func (u bundle) appendHeader(b []byte) []byte {
 // SendingOf reads only the start of a bundle.
 func SendingOf(bundle []byte) credit.Sending {
 	r, size := wire.NewReader(bundle), uint64(len(bundle))
-	return credit.Sending{Bytes: len(bundle), Keeper: r.Fixed(), Bulk: int(min(r.Uint(), size)), Large: int(min(r.Uint(), size))}
+	return credit.Sending{Bytes: len(bundle), Nodes: int(r.Byte()), Keeper: r.Fixed(), Bulk: int(min(r.Uint(), size)), Large: int(min(r.Uint(), size))}
 }
 
 func readBundle(r *wire.Reader) (bundle, error) {
-	u := bundle{size: r.Len(), ticket: r.Fixed(), bulk: int(r.Uint()), large: int(r.Uint()), epoch: epoch.ReadTag(r), round: r.Uint(), floor: r.Uint()}
+	u := bundle{size: r.Len(), nodes: int(r.Byte()), ticket: r.Fixed(), bulk: int(r.Uint()), large: int(r.Uint()), epoch: epoch.ReadTag(r), round: r.Uint(), floor: r.Uint()}
 	u.first = u.floor + r.Uint()
 	u.coming, u.body = readComing(r), r.Rest()
 	if err := r.Err(); err != nil {

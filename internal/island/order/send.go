@@ -160,7 +160,7 @@ func (q *Requester) tooLate(now time.Duration, c *call) bool {
 
 func (q *Requester) appendHeader(b []byte, calls []*call) []byte {
 	s := q.current
-	u := bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first)}
+	u := bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, nodes: q.Credit.Nodes(), floor: s.first, first: max(q.unsent, s.first)}
 	for _, c := range calls {
 		if u.coming = c.coming; c.bulk {
 			u.bulk += len(c.encoded)

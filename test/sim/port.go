@@ -32,7 +32,7 @@ func (p *Peak) throughPort(m *Machine, r *order.Request) {
 		admitted := *r
 		admitted.Done = func(o order.Outcome) {
 			var ended credit.Endings
-			ended.Add(size, o.Fate == order.Saved, m.Clock()-began, commandLimit)
+			ended.Add(size, o.Fate == order.Saved, o.Fate == order.Refused, m.Clock()-began, commandLimit)
 			at.open -= size
 			at.intake.Note(m.Clock(), ended, m.Node.Status().Epoch)
 			r.Done(o)

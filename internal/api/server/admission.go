@@ -118,7 +118,7 @@ func (c *conn) settleWrite(k *call) {
 	if landed {
 		c.noteFate(k, &k.flight.outcome)
 	}
-	p.endings.Add(k.cost, landed && k.flight.outcome.Fate == order.Saved, c.now-k.arrived, c.server.hold)
+	p.endings.Add(k.cost, landed && k.flight.outcome.Fate == order.Saved, landed && k.flight.outcome.Fate == order.Refused, c.now-k.arrived, c.server.hold)
 	k.cost = 0
 }
 

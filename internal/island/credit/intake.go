@@ -11,9 +11,9 @@ import (
 const (
 	// Writes are judged in spans of this part of their life.
 	spansInLife = 5
-	// A span has failed if more than this share of its writes ran out of time. So many in a row are an overload.
+	// A span has failed if more than this share of its writes ran out of time. So many in a row are an overload, if that wasted their work.
 	failingShare, failingSpans = 0.125, 4
-	// DrainLives is for how many of a write's lives the backlog of a split may last, before it counts as an overload.
+	// DrainLives is for how many of a write's lives a keeper's backlog may last, before it counts as an overload.
 	// It goes oldest first, whereas an overload's refusals fall on any write, and so on some again and again.
 	DrainLives = 3
 	// leastWindow spares a node that writes little, and lets one that has saved nothing try again.
@@ -42,6 +42,7 @@ type Intake struct {
 	rate         float64 // of saved bytes
 	epoch        string
 	failingSince time.Duration // or 0
+	wastingSince time.Duration // likewise
 	drainedBy    time.Duration // see DrainLives
 
 	admitted, refused float64 // writes, halved each second
@@ -49,13 +50,21 @@ type Intake struct {
 }
 
 // Endings counts admitted writes that have ended.
-type Endings struct{ Writes, TimedOut, SavedBytes int }
+type Endings struct {
+	Writes, SavedBytes int
+	TimedOut           int // on their way, or before they could start
+	HeldOut            int // in a keeper's backlog, which then lets their retries go first
+}
 
-// Add counts a write of a size, which has taken so much of its life.
-func (e *Endings) Add(size int, saved bool, took, life time.Duration) {
-	if e.Writes++; saved {
+// Add counts a write of a size, which has taken so much of its life. refused says that it has started, and surely had no effect.
+func (e *Endings) Add(size int, saved, refused bool, took, life time.Duration) {
+	switch e.Writes++; {
+	case saved:
 		e.SavedBytes += size
-	} else if took > life/2 {
+	case took <= life/2:
+	case refused:
+		e.HeldOut++
+	default:
 		e.TimedOut++
 	}
 }
@@ -64,8 +73,8 @@ func (e *Endings) Add(size int, saved bool, took, life time.Duration) {
 func (in *Intake) Note(now time.Duration, e Endings, epoch string) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.span = Endings{in.span.Writes + e.Writes, in.span.TimedOut + e.TimedOut, in.span.SavedBytes + e.SavedBytes}
-	if e.TimedOut > 0 && epoch == "" {
+	in.span = Endings{in.span.Writes + e.Writes, in.span.SavedBytes + e.SavedBytes, in.span.TimedOut + e.TimedOut, in.span.HeldOut + e.HeldOut}
+	if e.TimedOut+e.HeldOut > 0 && epoch == "" {
 		in.drainedBy = now + DrainLives*in.Life
 	}
 	elapsed, length := now-in.from, in.Life/spansInLife
@@ -73,14 +82,18 @@ func (in *Intake) Note(now time.Duration, e Endings, epoch string) {
 		return
 	}
 	in.rate += (float64(in.span.SavedBytes)/elapsed.Seconds() - in.rate) * min(elapsed.Seconds()/(2*length).Seconds(), 1)
-	failing := float64(in.span.TimedOut) > failingShare*float64(in.span.Writes)
 	// The backlog of an election ends by itself, and does best to wait in order.
-	switch {
-	case !failing || epoch == "" || epoch != in.epoch || now < in.drainedBy:
-		in.failingSince = 0
-	case in.failingSince == 0:
-		in.failingSince = now - length
-	case now-in.failingSince >= failingSpans*length:
+	steady := epoch != "" && epoch == in.epoch && now >= in.drainedBy
+	fail := func(writes int) bool { return float64(writes) > failingShare*float64(in.span.Writes) }
+	lasts := func(since *time.Duration, fails bool) time.Duration {
+		if *since = cmp.Or(*since, now-length); !fails || !steady {
+			*since = 0
+			return 0
+		}
+		return now - *since
+	}
+	failing := fail(in.span.TimedOut + in.span.HeldOut)
+	if failed, wasted := lasts(&in.failingSince, failing), lasts(&in.wastingSince, fail(in.span.TimedOut)); failed >= DrainLives*in.Life || wasted >= failingSpans*length {
 		in.prolong(now, in.Life)
 	}
 	if !in.Overloaded(now, false) {

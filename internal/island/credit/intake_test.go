@@ -63,3 +63,17 @@ func TestRefusalsWaitLongerOnlyWhenTheyFarOutnumberTheAdmitted(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogThatAKeeperHoldsInOrderIsNoOverloadUntilItHasLasted(t *testing.T) {
+	in, now := &Intake{Life: life}, time.Minute
+	endFor(in, &now, life, 0, "1")
+	for began := now; !in.Overloaded(now, false); {
+		var e Endings
+		e.Add(100, true, false, life/2, life)
+		e.Add(100, false, true, life, life)
+		now += 100 * time.Millisecond
+		if in.Note(now, e, "1"); in.Overloaded(now, false) && now-began < (DrainLives-1)*life || now-began > (DrainLives+1)*life {
+			t.Fatalf("overloaded after %v: %v", now-began, in.Overloaded(now, false))
+		}
+	}
+}

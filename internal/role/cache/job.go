@@ -127,6 +127,9 @@ func (f *Front) newJob() *job {
 
 // end gives a job its result.
 func (f *Front) end(now time.Duration, j *job, res result) {
+	if j.ops != nil && res.Fate == order.Refused { // also here, so that its retry keeps its age
+		f.Requester.Floors.Note(j.arrived, now, j.from, j.ops, res.Outcome)
+	}
 	switch {
 	case j.caller != nil:
 		j.caller.reply(now, j, &res)

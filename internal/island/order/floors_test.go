@@ -47,3 +47,14 @@ func TestARetryKeepsTheAgeOfItsFirstTry(t *testing.T) {
 		t.Errorf("they have waited %d, %d and %d ms", second[0].Waited, third[0].Waited, unrelated[0].Waited)
 	}
 }
+
+func TestARetryIsKnownByAnyOfItsKeysAfterAWholeLife(t *testing.T) {
+	var f Floors
+	refused := Outcome{Fate: Refused}
+	f.Note(time.Second, 3*time.Second, Session{}, []record.Op{set("a", "v"), set("b", "v")}, refused)
+	f.Note(2*time.Second, 3*time.Second, Session{}, []record.Op{set("b", "v")}, refused)
+	retry := []record.Op{set("c", "v"), set("b", "v")}
+	if f.MarkRetry(5400*time.Millisecond, Session{}, retry); retry[0].Waited != 4400 {
+		t.Errorf("it has waited %d ms", retry[0].Waited)
+	}
+}

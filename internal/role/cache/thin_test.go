@@ -74,3 +74,14 @@ func TestAReadAsksForNoValueThatItDoesNotShow(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatItsOwnNodeHasRefusedKeepsItsAge(t *testing.T) {
+	s := newSite(t, DefaultMemory)
+	s.cache.from.Thin = true
+	s.cache.Write(s.now, &order.Request{Ops: []record.Op{{Key: []byte("k")}}, Deadline: s.now + 300*time.Millisecond, Done: func(order.Outcome) {}})
+	s.run(time.Second)
+	retry := []record.Op{{Key: []byte("k")}}
+	if s.cache.Requester.Floors.MarkRetry(s.now, order.Session{}, retry); retry[0].Waited != 1000 {
+		t.Errorf("its retry has waited %d ms", retry[0].Waited)
+	}
+}

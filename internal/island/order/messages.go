@@ -105,19 +105,32 @@ type bundle struct {
 
 // appendHeader starts a bundle's message. The encoded requests follow, to its end.
 func (u bundle) appendHeader(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(wire.AppendFixed(append(b, wire.KindRequests, byte(u.nodes)), u.ticket), uint64(u.bulk)), uint64(u.large))
+	b = wire.AppendUint(wire.AppendFixed(append(b, wire.KindRequests), u.ticket), uint64(u.bulk))
+	if u.nodes > 1 { // a small site's requests, which often cross the thinnest links, pay nothing for that
+		b = append(wire.AppendUint(b, uint64(u.large)<<1|1), byte(u.nodes))
+	} else {
+		b = wire.AppendUint(b, uint64(u.large)<<1)
+	}
 	b = wire.AppendUint(wire.AppendFixed(b, uint64(u.epoch)), u.round)
 	return u.coming.append(wire.AppendUint(wire.AppendUint(b, u.floor), u.first-u.floor))
 }
 
 // SendingOf reads only the start of a bundle.
-func SendingOf(bundle []byte) credit.Sending {
-	r, size := wire.NewReader(bundle), uint64(len(bundle))
-	return credit.Sending{Bytes: len(bundle), Nodes: int(r.Byte()), Keeper: r.Fixed(), Bulk: int(min(r.Uint(), size)), Large: int(min(r.Uint(), size))}
+func SendingOf(bundle []byte) credit.Sending { return readSending(wire.NewReader(bundle)) }
+
+func readSending(r *wire.Reader) credit.Sending {
+	size := uint64(r.Len())
+	s := credit.Sending{Bytes: r.Len(), Nodes: 1, Keeper: r.Fixed(), Bulk: int(min(r.Uint(), size))}
+	large := r.Uint()
+	if s.Large = int(min(large>>1, size)); large&1 != 0 {
+		s.Nodes = int(r.Byte())
+	}
+	return s
 }
 
 func readBundle(r *wire.Reader) (bundle, error) {
-	u := bundle{size: r.Len(), nodes: int(r.Byte()), ticket: r.Fixed(), bulk: int(r.Uint()), large: int(r.Uint()), epoch: epoch.ReadTag(r), round: r.Uint(), floor: r.Uint()}
+	s := readSending(r)
+	u := bundle{size: s.Bytes, nodes: s.Nodes, ticket: s.Keeper, bulk: s.Bulk, large: s.Large, epoch: epoch.ReadTag(r), round: r.Uint(), floor: r.Uint()}
 	u.first = u.floor + r.Uint()
 	u.coming, u.body = readComing(r), r.Rest()
 	if err := r.Err(); err != nil {

@@ -40,6 +40,7 @@ type scope struct {
 	globals  map[string]bool // names that have been looked for in vain
 	variadic bool
 	loops    int
+	closures int // so far
 	nodes    int // of the statement so far
 	nesting  int
 }
@@ -140,6 +141,7 @@ func (s *scope) find(name string) cell {
 }
 
 func (s *scope) function(e *ast.FunctionExpr, self ...string) expression {
+	s.closures++
 	inner := &scope{outer: s, globals: map[string]bool{}, variadic: e.ParList.HasVargs, nesting: s.nesting + 10}
 	names := append(self, e.ParList.Names...)
 	bind := inner.declare(names...)

@@ -53,11 +53,8 @@ func (s *scope) expression(node ast.Expr) expression {
 		a, b := s.expression(n.Lhs), s.expression(n.Rhs)
 		return func(f *frame) value { return f.concat(a(f), b(f)) }
 	case *ast.ArithmeticOpExpr:
-		a, b, op := s.expression(n.Lhs), s.expression(n.Rhs), operatorOf(n.Operator)
-		if n.Operator == "^" {
-			s.nodes += preciseSteps
-		}
-		return func(f *frame) value { return f.compute(op, a(f), b(f)) }
+		result := s.arithmetic(n)
+		return func(f *frame) value { return result(f).value() }
 	case *ast.UnaryMinusOpExpr:
 		a, op := s.expression(n.Expr), operatorOf("")
 		return func(f *frame) value { v := a(f); return f.compute(op, v, v) }
@@ -68,6 +65,49 @@ func (s *scope) expression(node ast.Expr) expression {
 		return lengthOf(s.expression(n.Expr))
 	}
 	return constant(nil)
+}
+
+// An operand is a value on its way through arithmetic. A number takes an allocation only once it becomes a value.
+type operand struct {
+	number   float64
+	other    value
+	isNumber bool
+}
+
+func operandOf(v value) operand {
+	n, isNumber := v.(float64)
+	return operand{n, v, isNumber}
+}
+
+func (o operand) value() value {
+	if o.isNumber && o.other == nil {
+		return o.number
+	}
+	return o.other
+}
+
+func (s *scope) operand(node ast.Expr) func(*frame) operand {
+	if n, ok := node.(*ast.ArithmeticOpExpr); ok {
+		s.enter(n)
+		defer s.leave()
+		return s.arithmetic(n)
+	}
+	e := s.expression(node)
+	return func(f *frame) operand { return operandOf(e(f)) }
+}
+
+func (s *scope) arithmetic(n *ast.ArithmeticOpExpr) func(*frame) operand {
+	left, right, op := s.operand(n.Lhs), s.operand(n.Rhs), operatorOf(n.Operator)
+	if n.Operator == "^" {
+		s.nodes += preciseSteps
+	}
+	return func(f *frame) operand {
+		a, b := left(f), right(f)
+		if a.isNumber && b.isNumber {
+			return operand{number: op.apply(a.number, b.number), isNumber: true}
+		}
+		return operandOf(f.compute(op, a.value(), b.value()))
+	}
 }
 
 // literal leaves a number that may be slow to read for the run, which pays for it.

@@ -21,6 +21,7 @@ const long = "local s = ('a'):rep(1e5) "
 var greedy = map[string]string{
 	"loop":            forever("", ""),
 	"sums":            forever("local x = 0.5", "x = x * 1.1 % 7 + 1"),
+	"counting":        "local sum = 0 for i = 1, 1e9 do sum = sum + i % 7 end",
 	"powers":          forever("local x = 1.0000001", "local y = x^1e9^x^x^x^x^x^x"),
 	"remainders":      forever("", "math.fmod(1e308, 3e-308)"),
 	"caught":          forever("", "pcall(function() while true do end end)"),

@@ -203,7 +203,9 @@ func (s *scope) count(n *ast.NumberForStmt) statement {
 	if n.Step != nil {
 		step = s.expression(n.Step)
 	}
+	counter, closures := len(s.locals), s.closures
 	bind, round := s.loop(n.Stmts, n.Name)
+	mayBeCaptured := s.closures > closures
 	return func(f *frame) exit {
 		number := func(e expression, what string) float64 {
 			x, ok := f.toNumber(e(f))
@@ -213,9 +215,14 @@ func (s *scope) count(n *ast.NumberForStmt) statement {
 			return x
 		}
 		i, to, by, current := number(first, "initial value"), number(last, "limit"), number(step, "step"), list(nil)
-		for ; by > 0 && i <= to || by <= 0 && i >= to; i += by {
-			current[0] = i
-			bind(f, current)
+		for bound := false; by > 0 && i <= to || by <= 0 && i >= to; i += by {
+			if current[0] = i; bound && !mayBeCaptured { // then no round can tell that it has the last one's variable
+				f.spend(1)
+				*f.locals[counter] = current[0]
+			} else {
+				bind(f, current)
+				bound = true
+			}
 			if e := round(f); e != wentOn {
 				return e.ofLoop()
 			}

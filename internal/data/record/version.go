@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -67,8 +68,12 @@ func (s State) SameVersion(t State) bool {
 		x, y := a.life.orNone().end, b.life.orNone().end
 		return a.Dot == b.Dot && x.marks == y.marks && x.deadline == y.deadline && x.decidingNotice() == y.decidingNotice()
 	}
-	if a, b := s.onlyHead(), t.onlyHead(); a != nil && b != nil && readWord(a).step != readWord(b).step {
-		return false
+	if a, b := s.onlyHead(), t.onlyHead(); a != nil && b != nil {
+		if a.Write == b.Write && a.base.stamp == b.base.stamp && bytes.Equal(a.base.value, b.base.value) {
+			return true
+		} else if readWord(a).step != readWord(b).step {
+			return false
+		}
 	}
 	return s.Version() == t.Version()
 }

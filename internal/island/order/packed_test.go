@@ -117,6 +117,9 @@ func TestACommandLeavesWhatItsEntriesDoOneByOne(t *testing.T) {
 			kinds := types[n%3:][:1+r.IntN(40)/39]
 			ops := moved(randomWrite(r, kinds, fmt.Sprint(round)), fmt.Append(nil, "key:", n))
 			for e := range s.do(ops...).Entries {
+				if held := twin.State(e.Key); held.SameVersion(e.State) != (held.Version() == e.State.Version()) {
+					t.Fatalf("SameVersion is wrong about %s and %s", held.Version(), e.State.Version())
+				}
 				twin.Join([]record.Entry{e})
 			}
 		}

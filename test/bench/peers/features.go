@@ -197,10 +197,17 @@ func rankFeatures(size int) []feature {
 			c.want(listed(i, 10, withScore), "ZRANGE", board, i, i+9, "WITHSCORES")
 		}},
 		{name: "ZADD" + in, pace: writes, data: moving, op: func(c *caller) { c.check(between(0, 1), "ZADD", scores, rand.IntN(size), member(rand.IntN(size))) }},
+		{name: "ZINCRBY and ZCARD" + in, pace: someWrites, data: rankedOf(named("votes:", size), size), op: func(c *caller) {
+			c.check(between(1, math.MaxInt), "ZINCRBY", named("votes:", size), 1, member(rand.IntN(size)))
+			c.want(strconv.Itoa(size), "ZCARD", named("votes:", size))
+		}},
 		{name: "ZADD and ZPOPMIN" + in, pace: someWrites, data: moving, op: func(c *caller) {
 			i := fresh()
 			c.want("1", "ZADD", scores, i, member(i))
 			c.check(items(2, "m"), "ZPOPMIN", scores)
+		}},
+		{name: "GEOADD" + in, pace: writes, op: func(c *caller) {
+			c.check(between(0, 1), "GEOADD", named("teams:", size), 10, at(rand.IntN(size)), member(rand.IntN(size)))
 		}},
 		{name: "GEOSEARCH of 19" + in, pace: heavyReads, data: mapped, op: func(c *caller) {
 			i := 10 + rand.IntN(size-20)

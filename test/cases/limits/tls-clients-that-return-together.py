@@ -5,12 +5,14 @@
 Usage: python3 FILE ATOLL_BINARY [--control]    (the control has an ECDSA key)
 """
 
-import asyncio
 import os
 import resource
+import selectors
+import socket
 import ssl
 import subprocess
 import time
+from typing import Any
 
 from lib.byhand import World, settle
 from lib.case import SetupError, run
@@ -19,22 +21,43 @@ from lib.resp import encode
 CLIENTS, TIMEOUT, PATIENCE = 3000, 5, 90
 
 
-async def get_in(port: int, context: ssl.SSLContext, end: float) -> asyncio.StreamWriter | None:
-    while time.time() < end:
+def wave(port: int, context: ssl.SSLContext) -> list[ssl.SSLSocket]:
+    """Gives the connections that have had a reply. asyncio would take longer for them than the node does."""
+    selector, admitted, end = selectors.DefaultSelector(), [], time.time() + PATIENCE
+
+    def begin() -> None:
+        plain = socket.create_connection(("127.0.0.1", port), PATIENCE)
+        plain.setblocking(False)
+        sock = context.wrap_socket(plain, server_hostname="localhost", do_handshake_on_connect=False)
+        go_on(selector.register(sock, selectors.EVENT_READ, {"until": time.time() + TIMEOUT, "asked": False}))
+
+    def begin_again(key: Any) -> None:
+        selector.unregister(key.fileobj)
+        key.fileobj.close()
+        begin()
+
+    def go_on(key: Any) -> None:
         try:
-            async with asyncio.timeout(TIMEOUT):
-                reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=context, server_hostname="localhost")
-                writer.write(encode("PING"))
-                if await reader.readline() == b"+PONG\r\n":
-                    return writer
+            if not key.data["asked"]:
+                key.fileobj.do_handshake()
+                key.data["asked"] = key.fileobj.send(encode("PING"))
+            if key.fileobj.recv(99) != b"+PONG\r\n":
+                raise ConnectionError
+            admitted.append(selector.unregister(key.fileobj).fileobj)
+        except ssl.SSLWantReadError:
+            pass
         except OSError:
-            await asyncio.sleep(0.1)
-    return None
+            key.data["until"] = 0
 
-
-async def wave(port: int, context: ssl.SSLContext) -> int:
-    end = time.time() + PATIENCE
-    return sum(writer is not None for writer in await asyncio.gather(*(get_in(port, context, end) for _ in range(CLIENTS))))
+    for _ in range(CLIENTS):
+        begin()
+    while selector.get_map() and time.time() < end:
+        for key, _ in selector.select(0):
+            go_on(key)
+        for key in [key for key in selector.get_map().values() if time.time() > key.data["until"]][:100]:
+            begin_again(key)
+        time.sleep(0.01)
+    return admitted
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:
@@ -58,7 +81,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
             time.sleep(0.2)
         time.sleep(3)
         before, began = others[0].status()["epoch"], time.time()
-        admitted = asyncio.run(wave(host.resp, ssl.create_default_context(cafile=cert)))
+        admitted = len(wave(host.resp, ssl.create_default_context(cafile=cert)))
         took, after = time.time() - began, others[0].status()["epoch"]
         return admitted < CLIENTS or after != before, f"{admitted} of {CLIENTS} were in after {took:.0f} s. The epoch went from {before} to {after}"
 

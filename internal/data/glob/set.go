@@ -69,6 +69,12 @@ func (s Set) Match(key []byte) bool {
 	return false
 }
 
+// MayStartWith is false only if no match starts with some text.
+func (s Set) MayStartWith(text string) bool {
+	after := sort.Search(len(s.groups), func(i int) bool { return s.groups[i][0].prefix > text })
+	return after > 0 && strings.HasPrefix(text, s.groups[after-1][0].prefix) || after < len(s.groups) && strings.HasPrefix(s.groups[after][0].prefix, text)
+}
+
 // Is reports whether s and t are copies of one Set.
 func (s Set) Is(t Set) bool {
 	return len(s.groups) == len(t.groups) && (len(s.groups) == 0 || &s.groups[0] == &t.groups[0])

@@ -5,11 +5,12 @@ import (
 	"sync/atomic"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
 )
 
 const (
-	// logEntries is 17 s of 30,000 writes a second, or a large merge, in 2.5 MiB.
+	// logEntries is 17 s of 30,000 writes a second, or a large merge, in 3 MiB.
 	logEntries = 1 << 19
 	// logMarks is how many marks, which come each second, a log outlives its last reader.
 	logMarks = 20
@@ -46,6 +47,7 @@ var Nowhere = Position{Log: 1}
 type changeLog struct {
 	id     uint64 // 0 while there is none
 	ring   []change
+	stemAt func(row int) byte
 	first  uint64 // the rows of earlier changes may have been freed
 	next   atomic.Uint64
 	readTo atomic.Uint64 // no reader has been further
@@ -57,8 +59,9 @@ type changeLog struct {
 	missing    atomic.Pointer[frontier.Frontier]
 }
 
-// A change is a row, as a cell has it, and then its event.
-type change [rowBytes + 1]byte
+// A change is a row, as a cell has it, and then its event and its key's stem.
+// Each node that has watchers reads every change, and the stem lets it pass over most without a look at their rows.
+type change [rowBytes + 2]byte
 
 // Missing names the records that later ones may overtake. It must come before those are applied.
 func (s *Store) Missing(records frontier.Frontier) {
@@ -121,7 +124,7 @@ func (s *Store) noteLateRow(m *members, key []byte, state record.State) {
 }
 
 func (l *changeLog) add(row int, event record.Event) {
-	l.ring[l.next.Load()%logEntries] = change{byte(row), byte(row >> 8), byte(row >> 16), byte(row >> 24), byte(event)}
+	l.ring[l.next.Load()%logEntries] = change{byte(row), byte(row >> 8), byte(row >> 16), byte(row >> 24), byte(event), l.stemAt(row)}
 	l.next.Add(1)
 }
 
@@ -147,10 +150,23 @@ func (s *Store) openLog() (unlock func()) {
 		ring := make([]change, logEntries)
 		s.mu.lock()
 		if l.ring == nil {
-			l.id, l.ring = maphash.Comparable(s.states.seed, s.marks.now)&^gapBit|2, ring
+			l.id, l.ring, l.stemAt = maphash.Comparable(s.states.seed, s.marks.now)&^gapBit|2, ring, s.states.stemAt
 		}
 		s.mu.unlock()
 	}
+}
+
+// prefetchChanges lets the waits for the rows of a few changes overlap, and gives the number of the change after those.
+func (t *states) prefetchChanges(from, end uint64, stems *stemFilter, match *glob.Set) uint64 {
+	rows := make([]uint32, 0, groupSize)
+	for end = min(end, from+groupSize); from < end; from++ {
+		change := &t.log.ring[from%logEntries]
+		if row := cell(change[:]).row(); !stems.excludes(change[rowBytes+1], &t.stems, match) && !t.unused.has(row) {
+			rows = append(rows, uint32(row))
+		}
+	}
+	t.prefetchRows(rows)
+	return end
 }
 
 func (s *Store) listChanges(p *pager) {
@@ -173,8 +189,16 @@ func (s *Store) listChanges(p *pager) {
 			}
 		}
 	default:
-		for p.Since = nil; at.Next < end && !p.full(); at.Next++ {
-			change := t.log.ring[at.Next%logEntries]
+		var stems stemFilter
+		p.Since = nil
+		for fetchedTo := at.Next; at.Next < end && !p.full(); at.Next++ {
+			change := &t.log.ring[at.Next%logEntries]
+			if stems.excludes(change[rowBytes+1], &t.stems, &p.Match) {
+				p.work++
+				continue
+			} else if at.Next >= fetchedTo {
+				fetchedTo = t.prefetchChanges(at.Next, end, &stems, &p.Match)
+			}
 			switch e, event := p.offer(cell(change[:]).row()), record.Event(change[rowBytes]); {
 			case e == nil:
 			case event == lostWrites:

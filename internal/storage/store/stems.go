@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 
+	"atoll/internal/data/glob"
 	"atoll/internal/data/wire"
 )
 
@@ -87,6 +88,27 @@ func (s *stems) cutKey(b []byte) (key splitKey, rest []byte) {
 	}
 	key.tail = rest[:n>>1]
 	return key, rest[n>>1:]
+}
+
+// anyStem stands for a key with none. The last stem has this number too, and so is taken for none.
+const anyStem = maxStems - 1
+
+// stemAt gives the number of the stem of a row's key.
+func (t *states) stemAt(row int) byte {
+	if n, rest := cutLength(t.cell(t.rows.at(row).at)[rowBytes:]); n&1 != 0 {
+		return rest[0]
+	}
+	return anyStem
+}
+
+// A stemFilter tells by their stems that some keys match no pattern. It judges each stem once.
+type stemFilter [maxStems]struct{ judged, excluded bool }
+
+func (f *stemFilter) excludes(stem byte, of *stems, match *glob.Set) bool {
+	if !f[stem].judged {
+		f[stem].judged, f[stem].excluded = true, stem != anyStem && !match.MayStartWith(of.list[stem])
+	}
+	return f[stem].excluded
 }
 
 func (k splitKey) len() int { return len(k.stem) + len(k.tail) }

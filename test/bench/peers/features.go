@@ -197,7 +197,7 @@ func rankFeatures(size int) []feature {
 			c.want(listed(i, 10, withScore), "ZRANGE", board, i, i+9, "WITHSCORES")
 		}},
 		{name: "ZADD" + in, pace: writes, data: moving, op: func(c *caller) { c.check(between(0, 1), "ZADD", scores, rand.IntN(size), member(rand.IntN(size))) }},
-		{name: "ZINCRBY and ZCARD" + in, pace: someWrites, data: rankedOf(named("votes:", size), size), op: func(c *caller) {
+		{name: "One pipeline of ZINCRBY and ZCARD" + in, pace: pace{1, 16, true}, data: rankedOf(named("votes:", size), size), op: func(c *caller) {
 			c.check(between(1, math.MaxInt), "ZINCRBY", named("votes:", size), 1, member(rand.IntN(size)))
 			c.want(strconv.Itoa(size), "ZCARD", named("votes:", size))
 		}},

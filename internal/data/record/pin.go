@@ -128,20 +128,25 @@ func (ps pins) join(other pins) pins {
 	if len(other) == 0 {
 		return ps
 	}
-	var joined pins
-	for _, p := range sortedTogether(ps, other, comparePins) {
-		i := slices.IndexFunc(joined, func(q pin) bool { return q.Author == p.Author && q.Node == p.Node && q.kind == p.kind })
-		if i >= 0 {
-			q := joined[i]
-			if q.Floor == p.Floor && q.timer.outlasts(p.timer) {
-				p.timer = q.timer
+	all := sortedTogether(ps, other, comparePins)
+	// A key that all nodes write can have a pin for each, so a search for each would take long.
+	// Each slot has 1 more than the place of its owner's latest pin.
+	slots := slices.Grow(make([]int32, 0, 16), 2*len(all))[:2*len(all)]
+	for i := range all {
+		p := &all[i]
+		slot := int(uint64(Digest(p.Node).With(uint64(p.Author))) % uint64(len(slots)))
+		for ; slots[slot] != 0; slot = (slot + 1) % len(slots) {
+			if q := &all[slots[slot]-1]; q.Author == p.Author && q.Node == p.Node && q.kind == p.kind {
+				if q.Floor == p.Floor && q.timer.outlasts(p.timer) {
+					p.timer = q.timer
+				}
+				p.values, p.counted, q.kind = max(p.values, q.values), max(p.counted, q.counted), pinKinds
+				break
 			}
-			p.values, p.counted = max(p.values, q.values), max(p.counted, q.counted)
-			joined = slices.Delete(joined, i, i+1)
 		}
-		joined = append(joined, p)
+		slots[slot] = int32(i + 1)
 	}
-	return joined
+	return slices.DeleteFunc(all, func(p pin) bool { return p.kind == pinKinds })
 }
 
 // outlasts takes two timers from longest.
@@ -169,7 +174,9 @@ func (c *Coder) appendPins(b []byte, ps pins, stamp int64) []byte {
 }
 
 func (c *Coder) readPins(r *wire.Reader, stamp int64) (ps pins) {
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- { // as in readDots
+	const leastBytes = 8 // of a pin, so a false count takes little memory
+	n := r.Count()
+	for ps = slices.Grow(ps, min(n, r.Len()/leastBytes)); n > 0 && r.Err() == nil; n-- { // as in readDots
 		of := c.readSigner(r, stamp)
 		p := pin{Claim: Claim{of.author, of.node, of.stamp}, kind: pinKind(r.Byte()), values: r.Int(), counted: r.Int()}
 		p.timer, p.nodes = timer{deadline: r.Int(), setting: uint16(r.Uint())}, r.Uint()

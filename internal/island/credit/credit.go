@@ -103,8 +103,10 @@ func NewGranter(cfg Config) *Granter {
 
 // SetPlace follows each change of the tree.
 func (g *Granter) SetPlace(p Place) {
-	if p.Parent != g.place.Parent {
-		g.up = watch{}
+	if p.Parent != g.place.Parent { // the queue on the way to a host that has died must not slow the backlog for the next
+		limited := g.own != noLimit || g.above != noLimit
+		g.up, g.own, g.above = watch{}, noLimit, noLimit
+		g.spread(limited, maxHops)
 	}
 	g.place, g.Account.place = p, p
 }

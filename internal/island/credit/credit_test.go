@@ -1,9 +1,11 @@
 package credit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
 )
 
@@ -57,5 +59,31 @@ func TestAFullFeedSlowsOnlyBulkWorkAndOnlyWhileItLasts(t *testing.T) {
 	}
 	if a.granted.bulk = unlimited; spend(a, 2*BulkBytes, 100) > 0 {
 		t.Error("large writes are still held a second after the queue has gone")
+	}
+}
+
+// A child takes the grants that it is sent.
+type child struct {
+	Links
+	*Granter
+}
+
+func (c child) Send(_ string, _ link.Class, msg []byte) {
+	_ = c.OnGrant(0, "relay", wire.NewReader(msg[1:]))
+}
+
+// The link to a host that has died looks full until it drops.
+func TestALimitEndsWithTheParentThatGaveIt(t *testing.T) {
+	below := NewGranter(Config{Account: new(Account), Children: slices.Values([]string(nil))})
+	relay := NewGranter(Config{Account: new(Account), Children: slices.Values([]string{"below"}), Links: child{Granter: below}})
+	below.SetPlace(Place{Parent: "relay"})
+	relay.SetPlace(Place{Parent: "old"})
+	relay.above.all = leastRate
+	if relay.spread(true, maxHops); below.Account.granted.all != leastRate {
+		t.Fatalf("the child has the grant %+v", below.Account.granted)
+	}
+	relay.SetPlace(Place{Parent: "new"})
+	if relay.Account.granted != noLimit || below.Account.granted != noLimit {
+		t.Errorf("the relay still has %+v, and its child %+v", relay.Account.granted, below.Account.granted)
 	}
 }

@@ -8,7 +8,7 @@
 | Keep only a chain through the rows, and work the rest out when it is needed | Chosen. It takes 4 bytes a row. |
 | Unpack after the join, so that a string's write need not look | Built first. A row that was ahead of its head then left the index, and a snapshot needed the members from before. Unpacking before the join has neither case. |
 
-The last 1,024 small collections that were written stay unpacked, and one more for each 256 rows. So a small store is as it was.
+Since then, [a single write leaves one packed](cliffs-of-speed.md). The last 1,024 small collections that were written stay unpacked, and one more for each 256 rows. So a small store is as it was.
 
 ## Figures
 

@@ -29,7 +29,8 @@ const (
 	// Version 1 has only the mesh time and the wall time of the clock. Version 2 lacks its past, its boot and the bequest,
 	// version 3 the partial epoch, version 4 the discarded records, version 5 the returns, and version 6 the lost and dropped records.
 	// Up to version 7, an epoch is only its number, and there is no feature level or user.
-	metaVersion = 8
+	// Since version 9 the peers come first, where no other field moves them, so a save need not write them again.
+	metaVersion = 9
 	// lastOfFormat4 is the last version that went with a horizon by time.
 	lastOfFormat4 = 2
 	// noOldLists is in the place of a holder's bystanders and the names for tokens, with which release 0.5.0 ended. It never wrote both empty.
@@ -79,7 +80,7 @@ type meta struct {
 }
 
 func (m meta) encode() []byte {
-	b := wire.AppendBool(wire.AppendBool([]byte{metaVersion}, m.Member), m.Joined)
+	b := wire.AppendBool(wire.AppendBool(wire.AppendBytes([]byte{metaVersion}, m.peers), m.Member), m.Joined)
 	b = wire.AppendInt(wire.AppendFixed(b, math.Float64bits(m.Flaps)), m.FlapsAt)
 	b = m.bequest.Append(m.clock.Append(m.followed.Append(b)))
 	b = wire.AppendList(wire.AppendInt(b, int64(m.ran)), m.milestones, milestone.append)
@@ -87,7 +88,7 @@ func (m meta) encode() []byte {
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
 	b = cmp.Or(m.users, new(users.Table)).Append(wire.AppendBytes(b, []byte(m.level)))
-	b = m.upgrade.Append(wire.AppendBytes(b, m.peers))
+	b = m.upgrade.Append(b)
 	b = m.handedOn.Append(wire.AppendList(m.lead.append(b), m.settings, fresh.Reading.Append))
 	b = m.fallback.append(wire.AppendBool(wire.AppendTexts(append(b, noOldLists...), m.unmet), m.neverAgreed))
 	b = m.company.append(wire.AppendBytes(wire.AppendList(b, m.bystanders, stock.Bystander.Append), m.ages))
@@ -106,6 +107,10 @@ func parseMeta(data []byte) (meta, error) {
 	readEpoch := epoch.Read
 	if version < 8 {
 		readEpoch = func(r *wire.Reader) epoch.Epoch { return epoch.Epoch{Number: r.Uint()} }
+	}
+	var peers []byte
+	if version > 8 {
+		peers = r.Bytes()
 	}
 	m := meta{Record: election.Record{Member: r.Bool(), Joined: r.Bool(), Flaps: math.Float64frombits(r.Fixed()), FlapsAt: r.Int()}, followed: readEpoch(r)}
 	switch version {
@@ -139,7 +144,10 @@ func parseMeta(data []byte) (meta, error) {
 	if version > 7 {
 		m.level, m.users = r.Bytes(), users.ReadTable(r)
 	}
-	if m.peers = r.Bytes(); version > lastOfFormat4 && r.Len() > 0 {
+	if m.peers = peers; version <= 8 {
+		m.peers = r.Bytes()
+	}
+	if version > lastOfFormat4 && r.Len() > 0 {
 		m.upgrade = record.Upgrade{Held: frontier.Read(r), Stamp: r.Int()}
 	}
 	if version > 7 && r.Len() > 0 {
@@ -167,7 +175,7 @@ func parseMeta(data []byte) (meta, error) {
 func (n *Node) metaOfCopy(data []byte) []byte {
 	n.returns.copied = true
 	m, err := parseMeta(data)
-	if err != nil || len(m.peers) == 0 || data[0] != metaVersion {
+	if err != nil || len(m.peers) == 0 || data[0] < 8 {
 		return data
 	}
 	m.peers, m.unmet = view.PeersOfCopy(m.peers, n.cfg.ID, n.rand.Uint64()), nil

@@ -1,7 +1,9 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
+	"hash/crc32"
 
 	"atoll/internal/data/wire"
 )
@@ -11,6 +13,9 @@ import (
 
 // firstWithBirth is a format version. Since then each of the two files names its own birth time.
 const firstWithBirth = 6
+
+// One save in wholeEvery, by its checksum, writes every sector. Otherwise one could rot in both files while the kernel's copy hid that.
+const wholeEvery = 32
 
 // A MetaFile is what ReadMeta found.
 type MetaFile struct {
@@ -26,9 +31,10 @@ type MetaFile struct {
 
 // WriteMeta saves the small state, atomically and durably.
 func (f Folder) WriteMeta(body []byte) error {
-	err := f.writeMeta(Name{Kind: Meta}, body, f.Inventory.setSpareWhole(false) && f.intact(Name{Kind: Spare}))
+	lastSaved := f.Inventory.setSpareWhole(false)
+	err := f.writeMeta(Name{Kind: Meta}, body, lastSaved && f.intact(Name{Kind: Spare}), lastSaved)
 	if err == nil {
-		err = f.writeMeta(Name{Kind: Spare}, body, true)
+		err = f.writeMeta(Name{Kind: Spare}, body, true, lastSaved)
 	}
 	f.Inventory.setSpareWhole(err == nil)
 	return err
@@ -40,9 +46,11 @@ func (f Folder) intact(name Name) bool {
 	return want != nil && f.check(name.String(), *want) == nil
 }
 
-func (f Folder) writeMeta(name Name, body []byte, mayTear bool) error {
+// writeMeta is told whether the last save worked. If not, what the file reads as may not be on the disk.
+func (f Folder) writeMeta(name Name, body []byte, mayTear, lastSaved bool) error {
 	fill := func(file File, path string) error {
-		return writeAt(file, f.header(name.String(), append(wire.AppendUint(nil, f.FS.Born(path)), body...), 0), 0)
+		data := f.header(name.String(), append(wire.AppendUint(nil, f.FS.Born(path)), body...), 0)
+		return writeSectors(file, data, lastSaved && crc32.Checksum(body, castagnoli)%wholeEvery != 0)
 	}
 	if mayTear && f.intact(name) {
 		if file, err := f.FS.Reopen(name.String()); err == nil {
@@ -54,6 +62,26 @@ func (f Folder) writeMeta(name Name, body []byte, mayTear bool) error {
 		}
 	}
 	return f.write(name, func(file File) error { return fill(file, name.Kind.draft()) })
+}
+
+// writeSectors writes the first sector of data, and the others unless the file may keep them as they are.
+// In a large mesh most of the small state is its peers, which seldom change.
+func writeSectors(file File, data []byte, mayKeep bool) error {
+	var old []byte
+	if mayKeep && len(data) > sectorBytes {
+		old = make([]byte, len(data))
+		n, _ := file.ReadAt(old, 0) // what cannot be read is written
+		old = old[:n]
+	}
+	for at := 0; at < len(data); at += sectorBytes {
+		end := min(at+sectorBytes, len(data))
+		if at == 0 || end > len(old) || !bytes.Equal(old[at:end], data[at:end]) {
+			if err := writeAt(file, data[at:end], int64(at)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // ReadMeta finds what WriteMeta was last given. It gives ErrDamaged only if neither file can be read.

@@ -1,10 +1,10 @@
 # A keeper's bytes to disk
 
-**Problem.** `tidewater` wrote 40 GiB to disks, and 0.5.0 had written 26. The goals were under 26, and for each write on a keeper 75 bytes at the peak and 200 at a light load. **Only a spare keeper's log meets the 75. The other goals are missed.**
+**Problem.** `tidewater` wrote 40 GiB to disks, and 0.5.0 had written 26. The goals were under 26, and for each write on a keeper 75 bytes at the peak and 200 at a light load. **All are missed.** A run now writes 34 GiB, and only a spare keeper's log comes near the 75.
 
 ## The cause
 
-It is [filler](filler-ahead-of-a-log.md), which writes every block of a log twice. 0.5.0 put frames of over 3 KiB into a hole, and so could take a damaged frame for a torn one. Trains, parcels and checkpoints had not changed the bytes.
+It is [filler](filler-ahead-of-a-log.md), which writes every block of a log twice. 0.5.0 put frames of over 3 KiB into a hole, and so could take a damaged frame for a torn one. Its 11 GiB are most of the rise. I did not run 0.5.0 again to find the rest.
 
 | Part of a run | GiB | How it is known |
 |---|---|---|
@@ -53,7 +53,20 @@ The guard before a bare frame says that it will be bare. That frame's seal overw
 | 300 kB | 1,900, 1,944, 2,012 | 1,167, 1,063, 924 |
 | 1 MiB | 5,865, 5,822, 5,174 | 2,771, 2,403, 2,233 |
 
-It has not been measured at full size.
+At full size, one run each, `tidewater` wrote 39.1 GiB without this and 34.0 with it. A spare then took about 85 bytes a write, and a hot keeper 175.
+
+## The small state
+
+That run also showed that **the caches wrote 2.8 GiB,** which the table above counts among the rest. A busy cache saves its `meta` and the spare every 2 s, and at 400 nodes most of each is its peers.
+
+A save now writes only the sectors that have changed. It writes all after a failed save, and one time in 32, so that no sector can rot unseen in both files.
+
+| A cache among 200 nodes, kB a second, side by side | Without | With |
+|---|---|---|
+| Only the sectors that change | 12.5; 12.3 | 12.4; 11.0 |
+| That, with the peers first in the file | 12.2 | 8.3 |
+
+The first form gained nearly nothing, since a list ahead of the peers grew every second and moved them. This has not been measured at full size.
 
 ## What stands in the way
 

@@ -23,7 +23,24 @@ Two sites of 27 nodes ran on four cores, at `tidewater`'s rates for each node. F
 
 **The huge pages are the stand-in's gain.** A real node keeps its processor's table of pages. One in a crowd loses that at every turn. A node must not ask for them itself, since that call [has frozen nodes](../bugs/huge-pages-froze-a-node.md). To compare releases fairly, run both with this drill.
 
-It has not been measured at full size.
+## At full size
+
+One `tidewater` had four groups of about 90 caches side by side, on two copies of the program. These are three of its spans of 20 s. The other seven under load gave the huge pages 6 to 7% too.
+
+| A cache's ms a second | In the first split | After the host's crash | Near the end |
+|---|---|---|---|
+| Small pages | 33.0 | 30.5 | 31.7 |
+| **Huge pages** | 30.8 | 28.7 | 29.6 |
+| Those, and sleeping in the kernel (see below) | 29.8 | 27.7 | 28.5 |
+
+So they gain 6 to 7% there, and not 10. **Whole runs do not show it,** since machines and stolen time differ by more:
+
+| One run each, on different machines | Keepers' cores | Caches' | The bench's | Calm p50; p99, ms | Longest wait, s |
+|---|---|---|---|---|---|
+| With only the huge pages | 9.5 | 10.2 | 5.0 | 147; 958 | 4.7 |
+| With all but the clock file, and half the caches on small pages | 9.2 | 10.5 | 4.5 | 117; 669 | **5.5** |
+
+Both lost up to 4.5 or 4.8 cores to other tenants, and the second has others' changes too. Neither lost a write or gave a wrong answer. The second broke the promise of 5 s, at `camp` as `base` left.
 
 ## What failed
 

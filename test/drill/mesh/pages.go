@@ -10,7 +10,7 @@ import (
 
 // shareHugePages has the kernel cache the nodes' program in huge pages, which each node then maps as such.
 //
-// A real node keeps its processor's table of pages. One in a crowd loses that at every turn, and spends a tenth of its time
+// A real node keeps its processor's table of pages. One in a crowd loses that at every turn, and spends 7% of its time
 // filling it again. A node must not ask for this itself, since the call can stop a running process for seconds.
 // See journal/decisions/processors-back.md.
 func (m *Mesh) shareHugePages() error {

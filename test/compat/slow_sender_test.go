@@ -29,8 +29,8 @@ func (c thinConn) Write(b []byte) (sent int, err error) {
 }
 
 // go-redis runs out of time while it sends, twice, and gets through at its third attempt. The node sees no fault in that.
+// Not parallel: that attempt would come just as another test's longest pipeline takes all the processor.
 func TestAPipelineThatIsTooLongToSendCountsOnceInsideOnce(t *testing.T) {
-	t.Parallel()
 	m, err := meshtest.Calm()
 	must(t, err)
 	for i, c := range []struct {

@@ -158,6 +158,7 @@ func TestUnreadRepliesAreBounded(t *testing.T) {
 	f := start(t, Config{})
 	c, value := f.dial(), strings.Repeat("v", record.MaxValueBytes)
 	c.script("SET v "+value, "+OK")
+	c.SetReadBuffer(1 << 20) // or fast reading may grow it to 32 MiB, and it then takes the replies that should pile up
 	gets := slices.Repeat([]string{"GET v"}, 2*maxUnreadBytes/len(value))
 
 	c.send(gets...)

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"time"
@@ -36,8 +35,7 @@ func (f *Floors) Note(cameAt, now time.Duration, s Session, ops []record.Op, o O
 		f.failed.bound(floorsKept)
 		first := cameAt - time.Duration(ops[0].Waited)*time.Millisecond
 		for i := range ops {
-			lane := keyLane(f.Own, ops[i].Key)
-			f.failed.put(lane, min(first, cmp.Or(f.failed.get(lane), first)))
+			f.failed.put(keyLane(f.Own, ops[i].Key), first) // not the oldest: a busy key's new writes would pass true retries
 		}
 	}
 	if o.Fate != Refused && s.Writer == f.Own {

@@ -52,9 +52,13 @@ func TestARetryIsKnownByAnyOfItsKeysAfterAWholeLife(t *testing.T) {
 	var f Floors
 	refused := Outcome{Fate: Refused}
 	f.Note(time.Second, 3*time.Second, Session{}, []record.Op{set("a", "v"), set("b", "v")}, refused)
-	f.Note(2*time.Second, 3*time.Second, Session{}, []record.Op{set("b", "v")}, refused)
 	retry := []record.Op{set("c", "v"), set("b", "v")}
 	if f.MarkRetry(5400*time.Millisecond, Session{}, retry); retry[0].Waited != 4400 {
 		t.Errorf("it has waited %d ms", retry[0].Waited)
+	}
+	f.Note(4*time.Second, 5400*time.Millisecond, Session{}, []record.Op{set("b", "v")}, refused)
+	retry = []record.Op{set("b", "v")}
+	if f.MarkRetry(5500*time.Millisecond, Session{}, retry); retry[0].Waited != 1500 {
+		t.Errorf("a later write of that key has waited %d ms", retry[0].Waited)
 	}
 }

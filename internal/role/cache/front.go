@@ -414,13 +414,19 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 
 // raise adds this node's own demands to a job's.
 func (f *Front) raise(j *job) bar {
+	b := f.raiseInRun(j)
+	if !f.Direct() && j.hops == 0 && len(f.inherited.Records) > 0 {
+		b.floor, b.floorTime = b.floor.Union(f.inherited.Records), max(b.floorTime, f.inherited.Time)
+	}
+	return b
+}
+
+// raiseInRun leaves out what the node's earlier runs have shown.
+func (f *Front) raiseInRun(j *job) bar {
 	b := j.bar
 	if !f.Direct() {
 		if j.readsHistory() {
 			b.floor = b.floor.Union(f.resolved)
-		}
-		if j.hops == 0 && len(f.inherited.Records) > 0 {
-			b.floor, b.floorTime = b.floor.Union(f.inherited.Records), max(b.floorTime, f.inherited.Time)
 		}
 		if rows := f.rowFloor(j); len(rows) > 0 {
 			b.floor, b.floorTime = union(b.floor, rows), max(b.floorTime, f.MeshTime(f.now))

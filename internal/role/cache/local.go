@@ -34,6 +34,12 @@ func (j *job) onlyTells() bool {
 	return j.ops != nil && !slices.ContainsFunc(j.ops, func(op record.Op) bool { return op.Kind != record.Guard })
 }
 
+// lacksOnlyOlder reports whether the copy has all that this run has shown, and j's keys have been set since what earlier ones have.
+// A floor has only one time, so without this each thing that is shown would bar such keys anew.
+func (f *Front) lacksOnlyOlder(j *job, held frontier.Frontier) bool {
+	return f.source.Whole && held.Covers(f.raiseInRun(j).floor) && j.setSince(f.latestStamp(j, f.inherited.Time), f.Replica.Store().State)
+}
+
 // serveLocally runs a job on this node's own copy, or reports that it must wait.
 func (f *Front) serveLocally(now time.Duration, j *job) bool {
 	held, b := f.Replica.Held(), f.raise(j)
@@ -41,6 +47,8 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		b = bar{}
 	} else if !held.Covers(b.floor) && f.source.Whole && j.setSince(b.floorTime, f.Replica.Store().State) {
 		b.floor, j.noHistory = nil, true
+	} else if !held.Covers(b.floor) && f.lacksOnlyOlder(j, held) {
+		b.floor, j.noHistory = f.raiseInRun(j).floor, true
 	} else if !held.Covers(b.floor) {
 		b.floor = b.floor.Minus(f.unshown(j, held))
 	}

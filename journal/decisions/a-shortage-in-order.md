@@ -13,16 +13,20 @@
 ## The change
 
 1. The host shares credit by the nodes that a keeper serves (`credit/shares.go`).
-2. A retry is known for 2.5 s, by any of its keys, and keeps its oldest age (`order/floors.go`).
+2. A retry is known for 2.5 s, and by any of its keys (`order/floors.go`).
 3. Writes that a keeper held and refused count as an overload only after three of their lives. Those that ran out on their way, which wastes work, count as soon as before (`credit/intake.go`).
 
-The small copy of [busy counters](busy-counters.md), on 5 cores in place of 7. One run each. The last row also has other people's work of the same hour.
+The small copy of [busy counters](busy-counters.md), on 5 cores in place of 7. One run a row. The last three also have other people's work of the same hour.
 
 | | Longest wait at the heal, s | Saved after 5 s | Never saved | Refusals |
 |---|---|---|---|---|
 | Before | 14.0 | 138,967 | 16,465 | 331,000 |
 | Before, with no overload mode at all | 17.0 | | 66,561 | |
-| Now | 7.2 | 13 | 1,271 | 24,000 |
+| With the oldest age kept; see below | 7.2 | 13 | 1,271 | 24,000 |
+| Now | 12.5 | | 4,326 | 70,000 |
+| Now, again | 3.1 | | 1,366 | 7,000 |
+
+These runs vary as much as the builds do, since the copy is at the edge of what 5 shared cores carry. Two more with only busy counters mended, on 6 cores, gave 2.7 and 9.5 s.
 
 A host that gets 5% of a processor for 6 s, at 9,000 writes a second. About 3 s of waiting cannot be avoided.
 
@@ -31,9 +35,11 @@ A host that gets 5% of a processor for 6 s, at 9,000 writes a second. About 3 s 
 | Before | 7.9 | 10,014 |
 | Changes 1 and 2 | 8.0 | 12,442 |
 | Those, and an app's node never refuses | 5.8 | 269 |
-| Now | 6.6 | 1,829 |
+| All three, with the oldest age kept | 6.6 | 1,829 |
 
 So the first two gain nothing alone, though they even the sites out. I wanted to delete the intake, which is best for a slow host. But with no overload mode, a mesh in which all nodes are short does far worse. No kind of flow control went.
+
+**A mistake that reached main.** At first a key kept the oldest age of any write that had failed on it. New writes of a busy key then passed true retries. That took seed 1 of `TestTheHostLeavesASiteWhoseOnlyLinkIsThin` from 4.82 to 5.06 s, and it is gone. That seed has little slack, since the link is found thin only after 3.4 s.
 
 At twice the load that it carries, the simulator's mesh saves as much as before. If apps retry for 10 s, waits still recover only about 13 s after the load falls.
 

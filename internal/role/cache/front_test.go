@@ -407,3 +407,19 @@ func TestTheBestOfASiteKeepACopy(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatARestartedKeeperShowsBarsNoKeyThatHasBeenSetSince(t *testing.T) {
+	s := newSite(t, DefaultMemory)
+	lacked := func(origin frontier.Origin) frontier.Frontier {
+		return frontier.Frontier{}.Add(frontier.Range{Origin: origin, First: 1, Last: 1})
+	}
+	s.first.Inherit(s.now, Bequest{lacked(2), s.now.Milliseconds()})
+	s.run(2 * floorWait)
+	s.set("since", "new", s.first)
+	s.first.Vouch(s.now, s.saved)
+	s.first.want("since", "new")
+	s.first.want("k", refused)
+
+	s.first.mayHaveShown(s.now, lacked(3))
+	s.first.want("since", refused)
+}

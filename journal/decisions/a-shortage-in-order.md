@@ -16,7 +16,7 @@
 2. A retry is known for 2.5 s, and by any of its keys (`order/floors.go`).
 3. Writes that a keeper held and refused count as an overload only after three of their lives. Those that ran out on their way, which wastes work, count as soon as before (`credit/intake.go`).
 
-The small copy of [busy counters](busy-counters.md), on 5 cores in place of 7. One run a row. The last three also have other people's work of the same hour.
+The small copy of [busy counters](busy-counters.md), on 5 cores in place of 7. One run a row. The last five also have other people's work of the same hour.
 
 | | Longest wait at the heal, s | Saved after 5 s | Never saved | Refusals |
 |---|---|---|---|---|
@@ -25,8 +25,10 @@ The small copy of [busy counters](busy-counters.md), on 5 cores in place of 7. O
 | With the oldest age kept; see below | 7.2 | 13 | 1,271 | 24,000 |
 | Now | 12.5 | | 4,326 | 70,000 |
 | Now, again | 3.1 | | 1,366 | 7,000 |
+| Again, with 36 s stolen | 2.5 | 0 | 721 | 7,000 |
+| Again, with 100 s stolen | 14.2 | | 25,305 | 249,000 |
 
-These runs vary as much as the builds do, since the copy is at the edge of what 5 shared cores carry. Two more with only busy counters mended, on 6 cores, gave 2.7 and 9.5 s.
+These runs vary as much as the builds do, since the copy is at the edge of what 5 shared cores carry. Two more with only busy counters mended, on 6 cores, gave 2.7 and 9.5 s. So a merge still collapses if enough is stolen.
 
 A host that gets 5% of a processor for 6 s, at 9,000 writes a second. About 3 s of waiting cannot be avoided.
 

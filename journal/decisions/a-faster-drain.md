@@ -1,6 +1,6 @@
 # A faster drain
 
-**Problem.** When the host's site leaves `tidewater`, the next epoch opens after 2.55 s, but the longest wait was 4.4 to 5.8 s. The goal was 3.0 s. **It is missed:** the wait is now about 4 s.
+**Problem.** When the host's site leaves `tidewater`, the next epoch opens after 2.55 s, but the longest wait was 4.4 to 5.8 s. The goal was 3.0 s. **It is missed:** the wait is now 3.7 s on a quiet machine, and still 4.8 to 5.0 s on one that loses cores to other tenants.
 
 **Method.** [A throwaway patch](a-faster-drain-trace.patch), on a3f677eb6, logs each keeper's queue, each busy link and the host ten times a second. It also has the variants below, and takes the next one at each split. *Full* is 400 processes on a borrowed machine of 32 cores, where `base` leaves again and again. *Small* is 37 to 43 processes on five cores, with a site behind a tunnel.
 
@@ -38,6 +38,19 @@ Only the first nine splits of that Full run count. From the tenth on, the machin
 
 With the larger flight `camp` sent 2.6 times what came, the host did 52,000 a second, and the tunnel was full for half of the drain. So little is left to gain without fewer bytes or more processors.
 
+## All together
+
+One Full run each, of the same four splits, on different machines. The second also has the day's other work, which makes keepers, caches and the bench cheaper. So the gain is not all from these changes.
+
+| | Before | After |
+|---|---|---|
+| Longest wait, s | 4.75, 4.58, 5.00, 4.73 | **5.03, 4.83,** 3.70, 3.75 |
+| Cores stolen meanwhile | 0.7, 0.2, 0.2, 1.9 | 8.6, 2.1, 0.0, 0.1 |
+| The heal after it, s | 1.98, 2.24, 4.05, 1.75 | 2.11, 0.97, 1.03, 1.40 |
+| Refusals; uncertain answers, in all | 139,242; 19,667 | 115,223; 18,905 |
+
+**The second run broke the 5 s,** at its first split. Its 4.83 s was again a retry at `camp` that was refused a second time. That run had no trace.
+
 ## What was not kept
 
 | Option | Result |
@@ -62,7 +75,7 @@ The changes took refusals from 28,000 to 23,000, and uncertain answers not at al
 
 ## Heals
 
-They wait 1.8 to 2.6 s, against a goal of 0.8. The election takes 0.3 to 0.5 s. A keeper then sends nothing for 0.3 to 0.9 s, until its last epoch's writes are answered. Only their lanes need wait for that; I did not build it. After that, answers take 0.6 s on the full machine.
+They miss the goal of 0.8 s. In the traced run the election takes 0.3 to 0.5 s. A keeper then sends nothing for 0.3 to 0.9 s, until its last epoch's writes are answered. Only their lanes need wait for that; I did not build it. After that, answers take 0.6 s on the full machine.
 
 ## Opening a folder
 

@@ -65,6 +65,20 @@ In its splits, reading and joining pins took a tenth of the keepers' time. By th
 
 That run's load generator and emulator took 8 cores, and from 33 s its syncs took 5 to 13 s. Every answer was right.
 
+A second run had the stems and the faster pins, others' changes too, and a sound disk. **It failed as well,** so processor time was not the whole cause.
+
+| | First | Second |
+|---|---|---|
+| Listing changes, of the keepers' time in calm | 22% | 1.6% |
+| The keepers' cores in calm | 10.9 | 9.6 |
+| Writes saved, of 2.94 million | 0.98 million | 1.20 million |
+| Reads refused | 48% | 10% |
+| The longest wait | 15.0 s | 15.7 s |
+| Last change after the load was quiet | 37 s | 37 s |
+
+In the second, the busiest link carried 87 Mbit/s and a keeper wrote up to 1.1 GiB, while a few thousand writes a second were saved. So I suspect the size of records: the claims and pins of the counters that every node's transactions write.
+Those go into each record, since only a lone increment waits for its batch's end. I did not measure that, nor find what changes for 37 s. Next, count the feed's bytes by key.
+
 ## What did not pay, or was left
 
 | Trial or row | Result |

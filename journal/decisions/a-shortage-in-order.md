@@ -45,9 +45,9 @@ So the first two gain nothing alone, though they even the sites out. I wanted to
 
 At twice the load that it carries, the simulator's mesh saves as much as before. If apps retry for 10 s, waits still recover only about 13 s after the load falls.
 
-## At full size: not shown
+## At full size
 
-Each run lost cores to other machines, and none had all of this.
+One run a row, and none on the final build. The later builds also have other people's work.
 
 | Seed | Build | Cores stolen | Longest wait, s | Never saved |
 |---|---|---|---|---|
@@ -55,8 +55,9 @@ Each run lost cores to other machines, and none had all of this.
 | 302 | Before | 1 to 5 | 14.8 | 3.2% |
 | 302 | Busy counters only | 5 to 11 | 14.6 | 10% |
 | 302 | Nearly all, with [large sites](large-sites.md) | 4 to 14 | 15.3 | 20% |
+| 302 | The same, on another machine | The drill kept up | 3.3 | 0.04% |
 
-In the last, the load generator itself ran late.
+In the fourth, the load generator itself ran late. The first two runs of 302 had less room than the last, so not all of its gain need be ours. Seeds 304 to 309 were not run, and 303 with `--types` still collapses.
 
 ## Left
 

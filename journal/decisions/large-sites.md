@@ -21,4 +21,4 @@ A site uses one keeper for each 32 of its caches, of those that are equally good
 
 That site has 12,000 writes a second, which is nearly three times a real one's. 160 storms on sites of 8 to 20 nodes passed with one keeper for each three caches.
 
-The one [full-size run](a-shortage-in-order.md#at-full-size-not-shown) with this change lost up to 14 cores, and shows nothing about it.
+In [a full-size run](a-shortage-in-order.md#at-full-size) with this and other changes, no site waited over 3.3 s. Another lost up to 14 cores, and collapsed.

@@ -65,7 +65,7 @@ In its splits, reading and joining pins took a tenth of the keepers' time. By th
 
 That run's load generator and emulator took 8 cores, and from 33 s its syncs took 5 to 13 s. Every answer was right.
 
-A second run had the stems and the faster pins, others' changes too, and a sound disk. **It failed as well,** so processor time was not the whole cause.
+A second run had the stems and the faster pins, others' changes too, and a sound disk. **It failed as well,** on a machine that was still short of processors.
 
 | | First | Second |
 |---|---|---|

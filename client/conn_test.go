@@ -59,11 +59,12 @@ func TestCallsEndWithTheirContextOrTheClient(t *testing.T) {
 	})
 	c := open(t, client.Options{Addrs: []string{addr}, ReplyTimeout: time.Hour})
 	ctx, cancel := context.WithCancel(t.Context())
-	go func() { <-reached; cancel(); <-reached; c.Close() }()
+	go func() { <-reached; cancel() }()
 	err := c.Set(ctx, "k", "v")
 	if failsWith(t, context.Canceled, err); errors.Is(err, client.ErrUncertain) {
 		t.Errorf("a write that was never sent is uncertain: %v", err)
 	}
+	go func() { <-reached; c.Close() }()
 	failsWith(t, client.ErrClosed, errOf(c.Get(t.Context(), "k")))
 	failsWith(t, client.ErrClosed, c.Set(t.Context(), "k", "v"))
 }

@@ -85,7 +85,7 @@ func verdict(v record.Verdict) record.Result { return record.Result{Number: int6
 // guard runs the steps of an ID's first attempt, and answers for its later ones.
 // With no steps, it only takes note of doubts. It reports false if they or their results are too large.
 func (s *sequencer) guard(g *step, steps []step) (fits bool) {
-	notes, undoneAt := withoutUndone(s.learn(g.op))
+	notes, undoneAt := s.learn(g.op)
 	if hasPut(steps) {
 		notes = s.doubtPut(g.op.Key, notes)
 	}
@@ -228,11 +228,12 @@ func (s *sequencer) hasWriteOf(done *record.Note) bool {
 	return s.holds(done.Dot)
 }
 
-// learn lists an ID's notes, with those that came with its guard. It orders the doubts that are new.
-func (s *sequencer) learn(g record.Op) []record.Note {
-	notes := s.notes(g.Key)
+// learn lists an ID's notes, with those that came with its guard, but for runs that have been undone. It orders the doubts that are new.
+func (s *sequencer) learn(g record.Op) (_ []record.Note, undoneAt int64) {
+	notes, undoneAt := withoutUndone(s.notes(g.Key))
 	for _, n := range append(record.AppendNotes(nil, g.Match, record.Write{}), s.Roll.Doubts(g.Key)...) {
 		switch {
+		case n.Fact == record.Done && undoneAt != 0 && n.Time <= undoneAt: // it would hide the doubt of a later run
 		case n.Fact == record.Done:
 			notes = append(notes, n)
 		case n.Fact != record.Doubt || slices.ContainsFunc(notes, func(o record.Note) bool {
@@ -242,7 +243,7 @@ func (s *sequencer) learn(g record.Op) []record.Note {
 			notes = append(notes, s.note(g.Key, n))
 		}
 	}
-	return notes
+	return notes, undoneAt
 }
 
 // admit judges an ID that has not run in this island.

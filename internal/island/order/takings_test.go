@@ -183,3 +183,25 @@ func TestAPopUnderAnIDGivesItsItemToARepeatOrToTheList(t *testing.T) {
 		t.Errorf("the list still has %v", items)
 	}
 }
+
+// absentPair has two nodes away, which may have saved an attempt.
+type absentPair struct{ *popHost }
+
+func (absentPair) Absent(frontier.Dot) int { return 2 }
+
+func TestAPopThatWasPutBackStillWaitsForItsNextAttemptInDoubt(t *testing.T) {
+	h := newPopHost(t, 1, new(int64(1e12)))
+	h.Roll = absentPair{h}
+	h.do(pushOf(collection.Right, "a"))
+	pop := func(connection uint64, notes []byte) collection.Waiter {
+		w, ops := collection.Waiter{ID: connection, Call: 1, Epoch: 1}, record.Once(nil, []byte("x"), []record.Op{popOf(false, 1)})
+		ops[0].Match, ops[1].Value = notes, w.Append(ops[1].Value)
+		h.do(ops...)
+		return w
+	}
+	h.expectSettled(pop(1, nil), true)
+	if pop(2, record.Note{Fact: record.Doubt, Time: *h.stamp, Epoch: 7}.Append(nil)); h.results[0].Verdict() != record.Unknown {
+		t.Errorf("the repeat gets verdict %d", h.results[0].Verdict())
+	}
+	h.expect("[a] []")
+}

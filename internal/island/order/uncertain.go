@@ -40,7 +40,8 @@ func EpochIn(id string) epoch.Tag {
 // addNotes gives a guard what this node knows of its ID and the host may not.
 func (q *Requester) addNotes(op *record.Op, merging bool) {
 	if op.Match = q.Doubts.AppendDoubts(slices.Clip(op.Match), op.Key); merging {
-		if done := record.First(q.Replica.Store().Notes(op.Key), record.Done); done != nil {
+		notes, _ := withoutUndone(q.Replica.Store().Notes(op.Key))
+		if done := record.First(notes, record.Done); done != nil {
 			if !q.Replica.Held().Has(done.Dot) {
 				done.Command = nil // see hasWriteOf
 			}

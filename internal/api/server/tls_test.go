@@ -69,6 +69,9 @@ func TestAConnectionPastTheLimitIsRefusedInsideTLS(t *testing.T) {
 	if got, err := io.ReadAll(tls.Client(arrive(), config)); !strings.Contains(string(got), phrase.TooManyClients) {
 		t.Errorf("it got %q, %v", got, err)
 	}
+	for f.server.turnedAway.Load() > 0 { // that one counts until just after its close
+		time.Sleep(time.Millisecond)
+	}
 	for range mostTurnedAway {
 		arrive()
 	}

@@ -33,3 +33,5 @@ To refute this, name something that a node can observe and that differs between 
 **The loss cannot be mended apart from the answer.** Add `ATOLL.CONFLICTS k` at 6 s to both runs. Once 12 has run, run 1 needs 11 in the list, or a saved value is gone. Run 2 needs an empty list, since [a write replaces all that its island has seen](../../docs/merging.md), and an app that restores each conflict would put 11 back. Refusing the write suits run 1 and fails run 2, as the attempt showed. So each of the three things that a node can do breaks a promise in one run, and only run 1 needs a fault.
 
 **What an app can do.** `ATOLL.SESSION IFLOST` closes the whole bug, and the Go client uses it.
+
+**A close that is only late is the same bug.** A node waits 1 ms for a close behind such a write (`farewellPoll`). With the close 5 ms late, 20 of 20 saved fields were in no history, on 0.5.0 and on 0.6.0. A longer wait would only move that limit, and slow two apps that take turns at a key. So `sessions/proxy-brief-hold-loses-next`, which sends the two in separate calls, fails if its own process is held up between them. See [the last storms](../decisions/the-last-storms.md).

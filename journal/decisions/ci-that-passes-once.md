@@ -13,9 +13,9 @@ I built the tests once, and ran 5 to 13 packages and cases at a time on six core
 | A race in `cmd/atoll` | At once, when its test ran alone | Two nodes in one process set `MemProfileRate` | Harmless |
 | `TestWhatTheHostLeavesOut…` | Once, in CI | [A wait began too early](../bugs/wait-for-a-close-began-before-the-question.md) | Product |
 | `TestALongPipelineIsAnswered…` | 22 of 30 | [A long path counted as a queue](../bugs/long-path-held-back-every-pipeline.md) | Product |
-| `mget-gap-then-split` | 3 of 18 attempts tore no pair | Its window was 5 to 50 ms, and no attempt after the third could hit it | Test |
+| `mget-gap-then-split` | 4 of 18 attempts tore no pair | Its window was 5 to 50 ms, and no attempt after the third could hit it | Test |
 | `solo-truck-keeps-its-writes` | Once | It waited for only one end to notice a split | Test |
-| `TestAStreamIsSlowedAndNotRefused` | 3 of about 30 | A stall of the test's process ran the node's clock | Test |
+| `TestAStreamIsSlowedAndNotRefused` | 3 of 13 | A stall of the test's process ran the node's clock | Test |
 | `TestAPipelineThatIsTooLongToSend…` | 7 of 16 beside the longest pipeline, 0 of 18 alone | Both burst in the same second | Test |
 | `TestUnreadRepliesAreBounded` | 1 of 46 | By elimination: the kernel can grow a reader's buffer to 32 MiB, and I saw 24 | Test |
 | `TestCallsEndWithTheirContext…` | Once | The close could overtake the cancelled call | Test |
@@ -29,7 +29,7 @@ One deserves a second look. In `TestLeadersThatWakeTogetherServeNothingOld` the 
 | Option | Result |
 |---|---|
 | Virtual time beside the Go tests in real time, as before | Those tests fail when starved, and the host steals most when all cores are busy |
-| Virtual time beside the cases | Chosen. Most cases use a tenth of a core, and none of over 600 runs failed for load |
+| Virtual time beside the cases | Chosen. Most cases use a tenth of a core, and 675 of 676 runs held |
 | Compile everything first, beside the linters | Chosen, so that no compiler starves a test |
 | The longest packages first, four at a time, with eight tests each | Chosen. `cmd/atoll` under the detector took 222 s with six at a time here, and 215 s with 32 in CI |
 | Drop `test/quick` | It repeats tests, but nothing else checks the README's command. Kept |

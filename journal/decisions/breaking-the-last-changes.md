@@ -36,6 +36,7 @@ The 293 cases ran five to seven at a time. One lacked ioredis. `deleted-streams-
 
 - 150 storms from seed 910001, and eight other kinds of storm with `-seed 920001 -seeds 120`, all passed.
 - 240 storms from seed 930001, with four other kinds, passed on the build of audit seed 6105.
+- **Seed 6 of `TestRetriesInStorms` failed** on the last build, and has since a limit on writes ends with its parent. Large records, which look like those of the chore that archives losers, fill a link of 1 Mbit/s just as the test asks its outcomes. One node lags 6 s, and an outcome stays `UNKNOWN` for the test's three tries. No answer is wrong. It was handed to the lead.
 - The laws of the join and of versions passed 30,000 draws each.
 - 1,500 logs whose room went bare and back were crashed at a random step, four ways each, and then damaged. None gave a false alarm, or lost a confirmed frame in silence.
 

@@ -35,6 +35,31 @@ func TestOpenAKeeperThatCrashedWhileItsDiskHungWaitsForItsLastHost(t *testing.T)
 	})
 }
 
+// Such a keeper may also have shown the copy of any other keeper of its site, so its next run must meet them all. In the control the disk works.
+func TestOpenAKeeperThatCrashedWhileItsDiskHungWaitsForItsWholeSite(t *testing.T) {
+	withControl(t, hqAndCamp(3, 1, 20), idle(), func(b bench, hangs bool) (bool, string) {
+		b.Run(6 * time.Second)
+		b.save("hq-0", addOne)
+		b.Run(4 * time.Second)
+		m := b.Machine("hq-2")
+		if hangs {
+			b.BreakDisk(m, DiskHangs, 5*time.Second)
+		}
+		b.Run(4 * time.Second)
+		b.Kill(m, true)
+		b.Run(3 * time.Second)
+		b.Kill(b.Machine("hq-1"), true)
+		b.Start(m, scenario.DiskKept)
+		b.Run(10 * time.Second)
+		b.save("hq-0", addOne)
+		got := b.try("hq-2", addOne)
+		b.Start(b.Machine("hq-1"), scenario.DiskKept)
+		b.Run(4 * time.Second)
+		b.save("hq-2", addOne)
+		return got.Fate != order.Saved, fmt.Sprintf("10 s after it has met its last host, hq-2 refuses an increment: %q", got.Reason)
+	})
+}
+
 // Links, an election, a merge, a proof and the write each cross the satellite in turn: about seven round trips. In the control the radio stays.
 func TestOpenALoneNodeWaitsForASiteThatRestartsAcrossASatellite(t *testing.T) {
 	const mesh = `

@@ -125,6 +125,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Lists are rows named by their pushes](decisions/lists.md)
 - [A host archives idle losers](decisions/shedding-losers.md)
 - [The wrong answers that are left](decisions/wrong-answers-that-are-left.md)
+- [An uncertain turn of a list stays open](decisions/turned-lists.md)
 
 ### Sessions and retries
 
@@ -144,6 +145,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Runs that look the same: clients, watches and files](decisions/runs-that-look-the-same-clients.md)
 - [Runs that look the same: clocks](decisions/runs-that-look-the-same-clocks.md)
 - [Runs that look the same to the mesh](decisions/runs-that-look-the-same-mesh.md)
+- [A blocked pop keeps its job in the log](decisions/pops-keep-their-jobs.md)
 
 ### Storage
 
@@ -159,6 +161,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A log's frames are written over filler](decisions/filler-ahead-of-a-log.md)
 - [What a rolled-back folder may vouch for](decisions/snapshots.md)
 - [Small collections are packed](decisions/packed-collections.md)
+- [A keeper's bytes to disk](decisions/disk-bytes.md)
 
 ### Ports and clients
 
@@ -201,6 +204,12 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Trains, and spare keepers](decisions/trains.md)
 - [Where a cache's time goes, and why there is no thin leaf](decisions/where-a-cache-spends.md)
 - [Where the main job's time goes](decisions/where-the-time-goes.md)
+- [A faster drain](decisions/a-faster-drain.md)
+- [A shortage is borne evenly, and oldest first](decisions/a-shortage-in-order.md)
+- [A busy counter's claims filled the feed in a merge](decisions/busy-counters.md)
+- [Cliffs of speed](decisions/cliffs-of-speed.md)
+- [A large site's caches share its keepers](decisions/large-sites.md)
+- [Taking processors back](decisions/processors-back.md)
 
 ### The test bench
 
@@ -234,6 +243,11 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A third audit](decisions/third-audit-of-the-round.md)
 - [The field jobs, done from the manual](decisions/field-jobs-from-the-manual.md)
 - [A second reading of the speed work](decisions/second-reading-of-the-speed-work.md)
+- [A shorter manual](decisions/a-shorter-manual.md)
+- [Breaking the last changes](decisions/breaking-the-last-changes.md)
+- [CI must pass on its one run](decisions/ci-that-passes-once.md)
+- [The proof of 0.6.0](decisions/the-last-proof.md)
+- [The last storms](decisions/the-last-storms.md)
 
 ## Bugs
 
@@ -253,6 +267,7 @@ By the name of the file.
 - [A meeting over a thin link sent the same bytes by several links](bugs/a-thin-meeting-sent-everything-again.md)
 - [The verdict on a dead host waited for a slow node's stall](bugs/a-verdict-waited-for-a-stall.md)
 - [A visitor's disk kept its word that it had not met a site](bugs/a-visitors-lost-word.md)
+- [A write that its own node had refused lost its age](bugs/a-write-that-its-node-refused-lost-its-age.md)
 - [An abandoned `ZADD` undid its session's later pop](bugs/abandoned-add-undid-later-pop.md)
 - [The Go client's abandoned script replaced its later `SET`](bugs/abandoned-script-replaced-later-set.md)
 - [An abandoned write came last, once closed connections' writes ran](bugs/abandoned-write-came-last.md)
@@ -266,6 +281,7 @@ By the name of the file.
 - [One bad sector in each keeper's checkpoint lost the store](bugs/all-checkpoints-damaged.md)
 - [With every disk full, reads and deletes were refused](bugs/all-disks-full.md)
 - [One bad byte on each keeper made the store unreadable for good](bugs/all-keepers-damaged.md)
+- [An invitation waited for its own island](bugs/an-invitation-waited-for-its-own-island.md)
 - [A lone node served reads for over 2 s, on answers that had waited out its freeze](bugs/answers-that-waited-out-a-freeze.md)
 - [Archiving a loser put both sides' members under one deadline](bugs/archiving-a-loser-joined-two-heads.md)
 - [Nodes on arm64 and amd64 gave different answers](bugs/arm-and-x86-gave-different-answers.md)
@@ -345,6 +361,7 @@ By the name of the file.
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
 - [A node that crashed went back on its last 2 s](bugs/crash-forgot-what-was-shown.md)
 - [A cache that had crashed went back during a merge](bugs/crashed-cache-went-back-in-a-merge.md)
+- [9,500 connections of one machine stalled their node](bugs/crowd-of-connections-stalled-a-node.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
 - [One pop in a merge that was then cut stopped its queue](bugs/cut-merge-stopped-a-queue.md)
 - [A split that cuts a merge short can swap one writer's entries](bugs/cut-merge-swaps-a-writers-entries.md)
@@ -386,6 +403,7 @@ By the name of the file.
 - [An empty node called a good password wrong](bugs/empty-node-called-a-password-wrong.md)
 - [An empty node published for `default` after it was turned off](bugs/empty-node-served-default.md)
 - [A renewal that had run out ended a third site's new count](bugs/ended-renewal-ended-a-new-count.md)
+- [An error showed a password](bugs/error-showed-a-password.md)
 - [Nodes that exchanged addresses never met again](bugs/exchanged-addresses.md)
 - [A field's expired counts were added to its new one](bugs/expired-field-joined-a-new-count.md)
 - [An expired hash refused a write](bugs/expired-hash-refused-a-write.md)
@@ -489,6 +507,7 @@ By the name of the file.
 - [IDs alone made a store of one key full](bugs/ids-filled-the-store.md)
 - [An import blended two lists](bugs/import-blended-two-lists.md)
 - [An import saved wrong keys and values from ordinary files](bugs/import-misreads.md)
+- [An import passed with keys missing](bugs/import-passed-with-keys-missing.md)
 - [An import saved a cut last cell, and plain text added to UTF-16](bugs/import-saved-a-cut-cell.md)
 - [Import saved a row of column tags as a key](bugs/import-saved-column-tags.md)
 - [An import of many hashes used up the island's IDs](bugs/import-used-up-the-ids.md)
@@ -535,6 +554,7 @@ By the name of the file.
 - [An ID ran twice, since one absent node was taken to be harmless](bugs/lone-keeper-and-newcomer.md)
 - [Long conflict histories stopped a keeper's loop](bugs/long-histories.md)
 - [A subscriber behind a long link stalled other sites' messages](bugs/long-link-stalled-other-sites-messages.md)
+- [A long path held back every pipeline](bugs/long-path-held-back-every-pipeline.md)
 - [A long path made a due record count as the other side's](bugs/long-path-hid-a-due-record.md)
 - [A long tail stopped the mesh for good](bugs/long-tail-deadlock.md)
 - [A longer `--timeout` hid resends](bugs/long-timeout-hid-resends.md)
@@ -573,6 +593,7 @@ By the name of the file.
 - [A group that was made anew or rewound skipped entries](bugs/new-group-skipped-entries-after-a-merge.md)
 - [Just after a split, pops and scripts ran on older members than their app had saved](bugs/new-host-ran-scripts-on-old-members.md)
 - [A new hub cut caches off from their keeper](bugs/new-hub-cut-off-a-keeper.md)
+- [A new blocked pop was refused after a doubt of its list](bugs/new-pop-was-refused-after-a-doubt.md)
 - [New addresses stopped a site's writes for 6 s](bugs/new-subnet-stopped-writes.md)
 - [With every node wiped, no tool pointed to `recover`](bugs/no-word-of-recover.md)
 - [Nodes gave different versions of a pinned key](bugs/nodes-differed-on-a-pinned-version.md)
@@ -640,6 +661,7 @@ By the name of the file.
 - [A polite stop took over 5 s, or stayed standby](bugs/polite-stop-overran.md)
 - [An app that polled its watch fell ever further behind](bugs/polled-watch-fell-behind.md)
 - [A write on one connection replaced a later one on another](bugs/pool-order.md)
+- [A pop under an ID gave its job to two workers](bugs/pop-under-an-id-ran-twice.md)
 - [A job that was popped in a split was popped again in the merge](bugs/popped-job-returned-in-a-merge.md)
 - [A write that a proxy held for 50 ms lost its app's next](bugs/proxy-brief-hold-lost-a-value.md)
 - [A write that a proxy held replaced its app's next](bugs/proxy-held-write.md)
@@ -647,6 +669,7 @@ By the name of the file.
 - [Pipelined transactions lost their messages, and the Go client's could hold none](bugs/publishing-transactions-lost-messages.md)
 - [A push gave too short a length in a merge](bugs/push-gave-a-short-length-in-a-merge.md)
 - [A job that was put back ran twice in one island](bugs/put-back-job-ran-twice.md)
+- [A pop that was put back forgot its next doubt](bugs/put-back-pop-forgot-its-doubt.md)
 - [Messages that waited for a link crossed a split at its heal](bugs/queued-messages-crossed-a-split.md)
 - [A quiet keeper with many hashes froze every two minutes](bugs/quiet-keeper-froze-for-a-collection.md)
 - [A slow client of `ATOLL.WATCH` was sent old values (fixed in the node)](bugs/raw-watch-gave-old-values.md)
@@ -763,6 +786,7 @@ By the name of the file.
 - [A `SET` in a merge dropped the tie of an `MSET` that had lost its key](bugs/set-of-a-conflict-dropped-the-losers-tie.md)
 - [A SET of an expired key erased a collection that the other side had renewed](bugs/set-on-an-expired-key-erased-a-renewed-collection.md)
 - [A `SET` through the other side's keeper showed half of its own site's `MSET`](bugs/set-through-the-other-sides-keeper.md)
+- [Settings passed unread](bugs/settings-passed-unread.md)
 - [A token's mark of settled doubts outlived its records](bugs/settled-mark-outlived-its-records.md)
 - [Seven oddities of merges (five open)](bugs/seven-oddities-of-merges.md)
 - [An HTTP app with another app's token could never write a key that the other kept writing](bugs/shared-token-starved-http.md)
@@ -775,6 +799,7 @@ By the name of the file.
 - [With a short timeout, a new connection missed its app's write](bugs/short-timeout-missed-own-write.md)
 - [A shorter author broke old checkpoints](bugs/shorter-author-broke-old-checkpoints.md)
 - [`serve --show-settings` passed files that could not start](bugs/show-settings-passed-bad-files.md)
+- [What a restarted keeper showed barred keys that had been set since](bugs/showing-barred-keys-that-were-set-since.md)
 - [A silence ended though nobody had heard the silent nodes](bugs/silence-ended-with-no-word.md)
 - [One stalling gateway stopped every read for 2.5 s](bugs/silence-went-round.md)
 - [Silent keepers passed for merged](bugs/silent-keepers-passed-for-merged.md)
@@ -847,6 +872,7 @@ By the name of the file.
 - [Bulk writes from a third site moved the host](bugs/third-sites-writes-moved-the-host.md)
 - [Four seconds alone gave a keeper 25 s more of old reads](bugs/time-alone-renewed-an-excuse.md)
 - [With TLS, one connection too many ended the node](bugs/tls-crash-at-the-connection-limit.md)
+- [A wave of TLS clients unseated a small host](bugs/tls-wave-unseated-a-host.md)
 - [A token protected only its last 64 doubts](bugs/token-forgot-its-older-doubts.md)
 - [A token from before a recovery was told to try again for ever](bugs/token-from-before-a-recovery.md)
 - [A token let guesses of a given secret be tested](bugs/token-tests-a-given-secret.md)
@@ -863,6 +889,7 @@ By the name of the file.
 - [Two requests kept a host busy by replacing each other's fetch](bugs/two-fetches-replaced-each-other.md)
 - [Two more cases of nodes that refused](bugs/two-more-cache-cases.md)
 - [Two partings at once closed a sound link](bugs/two-partings-closed-a-sound-link.md)
+- [Two pops in doubt each left their job to the other](bugs/two-pops-in-doubt-lost-their-job.md)
 - [Two silent nodes under different parents had a host unnoticed](bugs/two-silent-nodes-under-different-parents.md)
 - [`NOT_SAVED` for a saved write, after a new disk or `forget`](bugs/unaccounted-folders.md)
 - [An uncertain DEL beat its session's later HSET, if the hash was made again](bugs/uncertain-del-beat-a-field-of-a-remade-hash.md)
@@ -887,6 +914,7 @@ By the name of the file.
 - [A string's version fell when another island freed the head beside it](bugs/version-fell-with-a-freed-head.md)
 - [A node waited for good for records that had been discarded](bugs/void-records-barred-reads.md)
 - [A voided restore let a stock overspend in the next split](bugs/voided-restore-let-a-stock-overspend.md)
+- [The wait for word of a closed client began before it was asked](bugs/wait-for-a-close-began-before-the-question.md)
 - [Fetches that waited for room slowed each other](bugs/waiting-fetches-slowed-each-other.md)
 - [Four waits behind red tests](bugs/waits-behind-red-tests.md)
 - [A watch is nearly 4 s behind before it ends](bugs/watch-is-silent-behind-a-queue.md)

@@ -790,6 +790,7 @@ By the name of the file.
 - [A token's mark of settled doubts outlived its records](bugs/settled-mark-outlived-its-records.md)
 - [Seven oddities of merges (five open)](bugs/seven-oddities-of-merges.md)
 - [An HTTP app with another app's token could never write a key that the other kept writing](bugs/shared-token-starved-http.md)
+- [Shedding losers filled a thin link](bugs/shedding-filled-a-thin-link.md)
 - [Breaks of just under 2 s gave a second host again](bugs/short-break-gave-two-hosts-again.md)
 - [A node from a real split carried a short break's writes past the barrier](bugs/short-break-rode-with-a-restart.md)
 - [A Go client with short deadlines never left a silent node](bugs/short-deadlines-never-left-a-silent-node.md)

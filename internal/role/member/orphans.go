@@ -15,6 +15,8 @@ const (
 	// gains a quarter at each survey in which no ready keeper is rescueLag behind and none is fetching a parcel, and otherwise halves.
 	rescueBytes, mostRescueBytes = 128 << 10, 4 << 20
 	rescueLag                    = 500 * time.Millisecond
+	// Nobody waits for the losers that a host sheds, so their least pace is below what a lossy link of 1 Mbit/s carries.
+	shedBytes = 16 << 10
 	// Most keepers have the same orphans. So one that is not the host waits this many seconds,
 	// and up to as many again, for another's records to take them off its hands.
 	rescueWait = 2
@@ -27,7 +29,7 @@ type rescue struct {
 	own              bool // it has had its turn, and goes on to the end
 	open             int  // requests
 	sendAt, surveyAt time.Duration
-	extra            int           // bytes a second, on top of rescueBytes
+	extra            int           // bytes a second, on top of the least pace
 	hadAt            time.Duration // when it last had orphans, or 0
 	losers           bool          // see announceLosers
 }
@@ -86,7 +88,7 @@ func (n *Node) awaitsLosers() bool {
 }
 
 // rescueOrphans has a host act at once. A node that is stopping cannot keep to the pace either, and may never be back.
-// With no orphan left, the same pace carries the losers that a host sheds.
+// With no orphan left, it carries the losers that a host sheds.
 func (n *Node) rescueOrphans(now time.Duration) {
 	r, store := &n.ageing.rescue, n.replica.Store()
 	_, hosting := n.duty.(*order.Host)
@@ -94,12 +96,16 @@ func (n *Node) rescueOrphans(now time.Duration) {
 	if !rescues && !n.ageing.shedding.on || r.open > 0 || now < r.sendAt {
 		return
 	}
-	rate := rescueBytes + r.extra
+	least := rescueBytes
+	if !rescues {
+		least = shedBytes
+	}
+	rate := least + r.extra
 	if n.retiring {
 		rate = mostRescueBytes
 	}
 	var ops []record.Op
-	size, most := 0, max(rate/4, rescueBytes)
+	size, most := 0, max(rate/4, least)
 	if rescues {
 		ops = store.Orphans(most)
 		for i := range ops {
@@ -117,7 +123,7 @@ func (n *Node) rescueOrphans(now time.Duration) {
 		}})
 	}
 	r.sendAt = now + max(tick, time.Duration(size)*time.Second/time.Duration(rate))
-	if now >= r.surveyAt && size >= rescueBytes/2 {
+	if now >= r.surveyAt && size >= least/2 {
 		r.surveyAt = now + time.Second
 		n.Survey(now, func() { n.paceRescue(now) })
 	}

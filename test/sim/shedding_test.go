@@ -52,8 +52,15 @@ func TestAMergesLosersLeaveMemoryAndStayListed(t *testing.T) {
 		b.Start(b.Machine("b-2"), scenario.DiskKept)
 		b.awaitValues("map 0", south, north)
 		for _, m := range b.machines {
-			if b.Inspect(m, keys[0]).Infos[0].Version != before || b.contents(m, "teams") != members || b.forked(m.ID, keys...) > 0 {
-				b.t.Errorf("%s has another version, other members, or losers in memory", m.ID)
+			if b.Inspect(m, keys[0]).Infos[0].Version != before || b.contents(m, "teams") != members {
+				b.t.Errorf("%s has another version or other members", m.ID)
+			}
+		}
+		// The keeper that has returned may still be serving through another.
+		b.await(time.Second, "every keeper reads its own copy", func(m *Machine) bool { return m.Node.Store() != nil })
+		for _, m := range b.machines {
+			if b.forked(m.ID, keys...) > 0 {
+				b.t.Errorf("%s has losers in memory", m.ID)
 			}
 		}
 	})

@@ -12,4 +12,4 @@
 | Those, and a least pace of 32 KiB a second | Fails: the first survey doubles it, and the node is 1.2 s behind |
 | **Those, and 16 KiB a second** | Passes |
 
-Nobody waits for that chore, and it gains pace by the same steps as before, so a fast mesh loses little. The figure was chosen on this one seed. The rescue of orphans keeps its pace, since backups wait for it, and can fill such a link in the same way.
+Nobody waits for that chore, and it gains pace by the same steps as before, so a fast mesh loses little. Those steps are 48, 88 and 138 KiB a second, so a thin link is still overfilled until a survey finds the lag. The figure was chosen on this one seed. The rescue of orphans keeps its pace, since backups wait for it, and can fill such a link in the same way.

@@ -414,3 +414,70 @@ record included. With `-keepers 10`, which makes nine nodes in ten caches, they 
 | Processor time on keepers | 2,160; 2,095; 2,170 s | 2,212; 2,237; 2,232 s |
 
 None of these runs lost a saved write or gave a wrong answer. The physical machine was busy in the first run of each. 0.5.0's fixes take 3 to 4% more processor time.
+
+## Figures that the manual gave before the last runs of 0.6.0
+
+### The main job
+
+`tidewater` has 400 nodes on 12 sites, 2 million keys and 30,000 writes a second, through splits, merges and a host crash. It ran on 0.5.0 and on a late build of this release in turn, three times each. The physical machine withheld very different amounts of processor time, so compare runs that are alike in the first row.
+
+| | 0.5.0 | This release |
+|---|---|---|
+| Processor time that the physical machine withheld | 174; 9; 342 s | 28; 907; 4 s |
+| Runs that passed the checker | **1 of 3** | **2 of 3** |
+| Longest wait | 6.2; 4.8; 15.9 s | 5.4; **12.6**; 4.4 s |
+| Longest wait at the first heal | 3.9; 2.4; 15.7 s | 1.3; 12.6; 1.5 s |
+| The first merge can be read everywhere after | 29; 22; 62 s | 8.5; 17; 8.1 s |
+| A calm write, p50 | 166; 130; 163 ms | 106; 186; 99 ms |
+| A calm write, p99 | 0.86; 0.50; 11.6 s | 0.36; 3.6; 0.25 s |
+| `UNCERTAIN` answers | 16,767; 12,633; 873,554 | 7,072; 18,197; 6,538 |
+| Writes never confirmed as saved | 0.08; 0.06; 10.8% | 0.03; 0.16; 0.03% |
+| Reads refused | 25,685; 3,565; 3,951,488 | 2,074; 2,533; 1,941 |
+| Cores on the nodes | 21.3; 21.4; 21.2 | 20.8; 19.7; 20.4 |
+| Cores for the emulator and the load | 6.0; 6.1; 5.9 | 5.1; 4.9; 5.0 |
+| Written to all disks | 26; 27; 25 GiB | **40; 38; 41 GiB** |
+
+None of these runs lost a saved write or gave a wrong answer. The promise that three of them broke was that of 5 s. The checker passed the wait of 5.4 s, since it does not count [every part of a wait](../../docs/internals/checker.md). Each release ran with its own emulator, and this one's is cheaper.
+
+**There is little margin.** An invented workload of the same size, `--random 301 --full`, ran once while the physical machine withheld about 7 cores. From its first heal on, writes waited 14 s, and 11% were never saved. The journal says [where the time goes](where-the-time-goes.md), beside the hardware's limits.
+
+### Many small sites
+
+`convoy` has 118 nodes on 50 sites and 320 writes a second, and a site leaves or returns each second. It ran on 0.5.0 and on a late build of this release in turn, three times each, on an idle machine of 32 cores. That withheld at most 5 s of processor time in a run.
+
+| | 0.5.0 | This release |
+|---|---|---|
+| Runs that kept every promise | **0 of 3** | 3 of 3 |
+| Reads refused | 52; 45; 22% | 0.002; 0.15; 0.002% |
+| Writes never confirmed as saved | 3,294 to 11,022 | 7 to 10 |
+| The slowest merge can be read everywhere after | 75; 60; 45 s | 10.5; 9.5; 3.0 s |
+| Cores on the nodes | 11.8 to 12.5 | 7.3 to 7.6 |
+
+Of three invented fleets in the simulator, on an earlier build, one broke the promise of 5 s.
+
+### Other drills
+
+The storms ran on 0.4.0, and the rest on builds from shortly before it.
+
+| Drill | Runs that kept every promise | Longest wait |
+|---|---|---|
+| `district`: 60 nodes | 3 of 3 | 3.0 s in each |
+| `storm`: one large merge, on a busy physical machine | **2 of 3** | 4.5; 3.7; 8.5 s |
+| `storm-conflicts`: the same, with 204,000 conflicts | **2 of 3** | 3.2; 6.0; 3.7 s |
+| Seven scenarios of thin, fading or satellite links, small packets and dying gateways, on four cores each | 21 of 21 | 0.5 to 4.9 s |
+| The best node's site returns over a link of 1.5 Mbit/s | 3 of 3 | 3.3; 3.5; 3.3 s |
+| The host's site restarts at peak load, and then loses its keepers: 86 nodes, on 16 cores beside another drill | **1 of 3** | 5.3; 6.0; 4.9 s |
+
+### Separate machines
+
+These ran on virtual machines of eight cores, with one or two sites each, 24 ms apart and with 2% loss. At times, other tenants took over half of a machine's processor time. The first two rows are of this release, and the others of earlier ones.
+
+| Test | Result |
+|---|---|
+| `tidewater`'s load on twelve machines, one run | Nothing was lost. Writes waited 3.7 s at a split in halves, **11.6 s** at its heal, 5.3 s at the host's crash, and **14.8 s** when the host's site left. |
+| The same, offered 60,000, 100,000 and 150,000 writes a second | It saved 55,000, 76,000 and 62,000 a second. One starved site saved almost none. |
+| All of `district` loses power, nine times in three runs | Nothing was lost. After a start, writes waited under 3 s, but once **10.2 s**. |
+| `tidewater`'s load, with a power cut at the host's site, in three runs | Nothing was lost. Writes waited 3.5 to 3.8 s at the cut, and 3.7 to 4.4 s at the return. In one run's merge, a starved site waited **9.1 s**. |
+| `ocean`: 1,000 nodes and 10 million keys, at 60,000 writes and 600,000 reads a second | **It failed its one run.** Nothing was lost, but writes waited up to 15 s, 13% of reads were refused, and the merge missed its 30 s. An earlier build passed once. |
+| The same at 100,000 writes, on that earlier build | Nothing was lost, but **writes waited up to 15 s**. |
+

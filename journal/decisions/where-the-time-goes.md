@@ -138,3 +138,38 @@ At 15a07cca, on other machines. `ford`'s lost 3 to 5 of its 8 cores throughout, 
 - **The 2.5 s of patience** make that backlog. [`--longest-trip`](a-split-that-apps-hardly-notice.md) removes most of it, but not by default.
 - **A site that has lost half its processors** still saves almost nothing, though a core is idle. Not traced.
 - **A cache's command takes 20 µs,** against 1.5 µs when it is warm; see [where a cache spends](where-a-cache-spends.md). With 364 processes on one machine, that is 10 cores.
+
+## At the end: one machine of 32 cores
+
+`tidewater` at `8f48735f`. The three runs on an idle machine recorded only the last node of each phase. The one run with a profile lost 3 to 10 cores to other tenants throughout, so it shows a starved mesh. It lost nothing, recovered after each merge, and left 0.5% of writes unsaved.
+
+| Phase, s | Limit | Idle machine: last | Starved: half | 90% | Last | Idle; stolen cores | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Split in halves | 2.5 | 3.4 | 2.5 | 4.8 | 6.5 | 3.6; 9.7 | The side with no host waits for a real split |
+| Heal: writes | 0.3 | 1.0 to 1.4 | 5.7 | 12.0 | 13.3 | 2.7; 8.8 | `weir` and `silo`, far from the host. All waited for a processor |
+| Heal: readable | 3.4 | 7.6 to 8.3 | 15.9 | 16.7 | 17.6 | 2.6; 8.2 | The same |
+| The host's crash | 0.7 | 1.5 to 1.6 | 3.2 | 6.1 | 9.7 | 2.7; 9.4 | `camp` and `weir` |
+| A link is swapped | 0.2 | 0.7 to 1.0 | 0.6 | 0.8 | 1.1 | 4.4; 3.1 | The sites behind that link |
+| The host's site leaves | 2.5 | 3.9 to 4.5 | 3.5 | 4.0 | 4.3 | 5.4; 3.9 | `camp`, whose backlog has farthest to go |
+| It returns: writes | 0.3 | 1.4 to 2.1 | 2.4 | 4.6 | 6.9 | 3.0; 5.9 | The sites behind the other tunnel |
+| It returns: readable | 2 | 7.8 to 8.3 | 6.6 | 10.4 | 11.9 | 3.3; 5.6 | The same |
+
+| Single requests, p50; p99 | Limit | Idle machine | Starved |
+|---|---|---|---|
+| A calm write | 47; 77 ms | 100; 290 ms | 324 ms; 7.6 s |
+| A cache's read | 5; 12 ms | 16; 115 ms | 57 ms; 1.3 s |
+
+| Starved, % of a thread | Cores of all | Computing | Sending | Disk | Waking | **Waiting for a processor** |
+|---|---|---|---|---|---|---|
+| Calm: the host | 0.4 | 35 | 3 | 2 | 3 | **118** |
+| Calm: a keeper | 7.5 | 15 | 2 | 2 | 2 | **78** |
+| Calm: a cache | 8.1 | 1.3 | 0.5 | 0 | 0.4 | **45** |
+| Merge, to the 90%: the host | 0.5 | 43 | 3 | 2 | 2 | **119** |
+| Merge: a keeper | 9.2 | 21 | 2 | 2 | 2 | **93** |
+| Merge: a cache | 8.7 | 1.6 | 0.4 | 0 | 0.4 | **63** |
+
+A split is now within twice its limit, and a merge just over. What stands in the way:
+
+- **The job takes 25.4 of 32 cores,** against a limit of 12, so a merge has little to spare. [Nine variants](processors-back.md) failed to take more back.
+- **A site that leaves the feed in a merge can stay off it,** with cores idle; see [seed 402](the-last-proof.md#unused-seeds).
+- **[Late answers push a starved keeper's window to its floor](a-shortage-in-order.md),** so its site saves almost nothing.

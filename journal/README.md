@@ -248,6 +248,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [CI must pass on its one run](decisions/ci-that-passes-once.md)
 - [The proof of 0.6.0](decisions/the-last-proof.md)
 - [The last storms](decisions/the-last-storms.md)
+- [The last audit](decisions/last-audit-of-the-round.md)
 
 ## Bugs
 

@@ -47,3 +47,21 @@ The mesh was founded and loaded on 0.5.0, and lost power under load. It started 
 ## Cases
 
 Of the 702 cases, 667 held, 30 are listed as open, and five did not hold at a load average of over 100. One lacked an emulator, and held once it had one. `proxy-brief-hold-loses-next` showed an old loss, which is now listed. The other three held when they ran again on the last build: two had failed in their set-up, and `unread-replies` had seen an election.
+
+## `district` beside the first whole version
+
+Three runs of each in turn, each with its own drill and checker. All passed.
+
+| | `1cb0751` | `8f48735f` |
+|---|---|---|
+| Stolen, s | 117; 25; 15 | 8; 3; 1 |
+| Wait at the split, s | 0.85; 0.84; 0.80 | **2.82; 2.75; 2.73** |
+| Wait at the host's crash, s | 0.94; 0.91; 0.95 | 0.60; 0.63; 0.67 |
+| The merge is readable after, s | 4.1; 3.2; 3.7 | 1.5; 2.0; 1.5 |
+| A calm write, p50, ms | 47; 43; 42 | **50; 49; 49** |
+| A read, p50, ms | 0.6; 0.5; 0.5 | **5.9; 5.9; 5.8** |
+| `UNCERTAIN` answers | 977; 958; 938 | 377; 368; 369 |
+| Refusals | 56; 53; 54 | **2,251; 2,165; 2,070** |
+| Processor seconds of the whole run | 2,483; 2,440; 2,399 | 1,335; 1,269; 1,243 |
+
+The longer wait at a split is the patience that keeps a short break from making a second host. Reads are slower since most nodes are now caches.

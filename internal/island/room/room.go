@@ -107,6 +107,9 @@ func (g *Gauge) SetView(v *view.View) {
 	if second == nil || diskRoom(second) < g.limit { // leaves may have more
 		second = secondDisk(v.Members)
 	}
+	if second == nil && v.Self.DiskOK { // a solo node's writes need only its own disk
+		second = v.Self
+	}
 	if second != nil && diskRoom(second) < g.limit {
 		g.limit, g.node, g.resource = diskRoom(second), second.ID, "disk"
 	}

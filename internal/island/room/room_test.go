@@ -32,6 +32,13 @@ func TestOneSmallDiskCostsOnlyItsNode(t *testing.T) {
 	}
 }
 
+func TestALoneNodesOwnDiskSetsItsLimit(t *testing.T) {
+	var g Gauge
+	if g.SetView(island(view.Room{Disk: 10 * mib})); !strings.Contains(g.Refusal(10*mib), "disk of a has room for 10 MiB") {
+		t.Errorf("the refusal is %q", g.Refusal(10*mib))
+	}
+}
+
 // A model of a folder: values that do not compress are written until they are refused, and then written over.
 func TestADiskNeverFillsWithAStoresOwnWrites(t *testing.T) {
 	for _, total := range []int64{16 * mib, 128 * mib, 4000 * mib} {

@@ -10,7 +10,6 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
-	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 )
 
@@ -173,18 +172,3 @@ func (c *conn) awaitsDoubt() (inDoubt, tells bool) {
 func (c *conn) abandonPop() {
 	c.leaveLine(&c.queue[slices.IndexFunc(c.queue, func(k call) bool { return k.inLine })], true)
 }
-
-func takenOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	return append(ops, errandOp(collection.All(record.TypeList, args[1]), collection.Waiter{Errand: collection.ListTaken})), ""
-}
-
-var takenList = &wording{'*', func(c *conn, results []record.Result) {
-	taken := foundIn(results[0]).Members
-	c.out.Array(len(taken))
-	for _, m := range taken {
-		c.out.Array(3)
-		c.out.Text(c.server.backend.WriterName(record.Writer(wire.NewReader([]byte(m.Name)).Uint())))
-		c.out.Int(c.server.backend.TimeOf(int64(m.Score)))
-		c.out.Bulk(m.Value)
-	}
-}}

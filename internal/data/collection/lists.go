@@ -89,6 +89,8 @@ type Waiter struct {
 	Epoch  uint64 // the tag of the only one in which it may take members. It is 0 for a move, which needs no Taking
 	Handed uint64 // an earlier call whose members have gone to the client, or 0
 	Errand Errand
+
+	Settlements []Settlement // for Settle
 }
 
 // An Errand is what a Waiter wants of the host.
@@ -100,12 +102,14 @@ const (
 	Leave            // the lines
 	GiveBack         // leave, and put back what this call has taken. Its result is Applied once that is settled
 	ListTaken        // list the key's open takings
+	Settle           // see SettleOp
 )
 
 // Append appends the encoding of w.
 func (w Waiter) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendFixed(b, w.ID), w.Call), w.Since), w.For.Milliseconds())
-	return append(wire.AppendUint(wire.AppendFixed(wire.AppendBool(wire.AppendBool(b, w.Again), w.Looks), w.Epoch), w.Handed), byte(w.Errand))
+	b = append(wire.AppendUint(wire.AppendFixed(wire.AppendBool(wire.AppendBool(b, w.Again), w.Looks), w.Epoch), w.Handed), byte(w.Errand))
+	return wire.AppendList(b, w.Settlements, Settlement.append)
 }
 
 // ReadWaiter gives nil at the end of r.
@@ -113,5 +117,5 @@ func ReadWaiter(r *wire.Reader) *Waiter {
 	if r.Len() == 0 {
 		return nil
 	}
-	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool(), r.Fixed(), r.Uint(), Errand(r.Byte())}
+	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool(), r.Fixed(), r.Uint(), Errand(r.Byte()), wire.ReadList(r, readSettlement)}
 }

@@ -56,11 +56,27 @@ func (s *sequencer) runErrand(st *step, q *collection.Query, w *collection.Waite
 	if w.Errand == collection.ListTaken {
 		return record.Result{Status: record.Skipped, Old: s.takenFrom(st.op.Key).Append(nil)}
 	}
+	if w.Errand == collection.Settle {
+		return s.settle(st, q, w.Settlements)
+	}
 	s.lines.leaveCall(w)
 	if s.keepTaken(st, q.Type, w, nil); w.Errand == collection.GiveBack && !s.giveBack(st, q, w) {
 		return record.Result{Status: record.Skipped}
 	}
 	return record.Result{}
+}
+
+func (s *sequencer) settle(st *step, q *collection.Query, all []collection.Settlement) (result record.Result) {
+	for _, each := range all {
+		w := &collection.Waiter{ID: each.Try.ID, Call: each.Try.Call, Epoch: each.Epoch}
+		if each.Handed {
+			s.keepTaken(st, q.Type, &collection.Waiter{ID: w.ID, Handed: w.Call}, nil)
+		} else {
+			s.lines.leaveCall(w)
+		}
+		result.Old = wire.AppendBool(result.Old, each.Handed || s.giveBack(st, q, w))
+	}
+	return result
 }
 
 // giveBack reports whether all that a call took, or ever will, is back in its place or must stay away. It takes one op for each of the call's keys.

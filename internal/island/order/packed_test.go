@@ -176,3 +176,26 @@ func BenchmarkColdCollections(b *testing.B) {
 		})
 	}
 }
+
+// No Tidier runs while a log is replayed, so the key still waits for one when it is packed.
+func TestAKeyThatWasAStreamCanBePacked(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []record.Type{record.TypeHash, record.TypeSet, record.TypeSortedSet} {
+		s := newLogSites(1)[0]
+		s.write("XADD k * job 1")
+		if !s.store.IsLoose(mergedKey) {
+			t.Fatal("the stream does not wait for a Tidier")
+		}
+		row := record.Op{Key: record.AppendRowKey(nil, kind, mergedKey, "a"), Value: []byte("1")}
+		if kind == record.TypeSet {
+			row.Value = nil
+		}
+		s.do(record.Op{Kind: record.Del, Key: mergedKey}, record.OpenOp(kind, mergedKey, 1), row)
+		s.tidyRows()
+		s.crowd()
+		new(store.Tidier).NextStreams(s.store, 100, collection.Budget{})
+		if got := contents(t, s.store); len(got) != 1 || s.store.HasLooseStreams() {
+			t.Errorf("a %v has %v; a stream still waits: %v", kind, got, s.store.HasLooseStreams())
+		}
+	}
+}

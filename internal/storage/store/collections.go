@@ -107,6 +107,14 @@ func (s *Store) addMembers(key []byte) *members {
 	return m
 }
 
+// removeMembers is the only way out of byKey, since a Tidier looks up there each key that waits for it.
+// No key that is untidy leaves, for it has extras.
+func (c *collections) removeMembers(m *members) {
+	delete(c.byKey, m.key)
+	c.setLoose(m, false)
+	c.awaiting.forget(m.key)
+}
+
 // change runs edit on the members of a key, and keeps the totals.
 func (s *Store) change(key []byte, edit func(m *members)) *members {
 	c := &s.collections
@@ -135,8 +143,7 @@ func (s *Store) change(key []byte, edit func(m *members)) *members {
 		}
 	}
 	if m.extras == nil && m.shown.Len()+len(m.ahead) == 0 && !m.misstated {
-		delete(c.byKey, m.key)
-		c.setLoose(m, false)
+		c.removeMembers(m)
 	} else {
 		c.bytes += m.bytes()
 		c.noteUnpacked(m)

@@ -116,7 +116,7 @@ func (s *Store) pack(m *members) {
 	p.heads.add(head)
 	p.written.remove(head)
 	p.count, c.bytes = p.count+1, c.bytes-m.bytes()
-	delete(c.byKey, m.key)
+	c.removeMembers(m)
 }
 
 func (t *states) rowOf(hash uint64, key []byte) (row int, ok bool) {

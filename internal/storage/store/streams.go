@@ -27,17 +27,21 @@ type awaiting struct {
 	under atomic.Pointer[record.Floor] // nil if there are none
 }
 
+func (a *awaiting) forget(key string) {
+	a.rows -= a.byKey[key]
+	delete(a.byKey, key)
+}
+
 // noteAwaited lets such rows start a round, as markers do.
 func (s *Store) noteAwaited(key string, rows int) {
 	a := &s.collections.awaiting
-	more := rows - a.byKey[key]
-	a.rows, s.states.markersMade = a.rows+more, s.states.markersMade+uint64(max(more, 0))
-	if delete(a.byKey, key); rows == 0 {
+	s.states.markersMade += uint64(max(rows-a.byKey[key], 0))
+	if a.forget(key); rows == 0 {
 		return
 	} else if a.byKey == nil {
 		a.byKey = map[string]int{}
 	}
-	a.byKey[key] = rows
+	a.byKey[key], a.rows = rows, a.rows+rows
 	a.under.CompareAndSwap(nil, s.Floor())
 }
 
@@ -50,11 +54,7 @@ func (s *Store) loosenAwaiting() {
 	c := &s.collections
 	c.awaiting.under.Store(nil)
 	for key := range c.awaiting.byKey {
-		if m := c.byKey[key]; m != nil {
-			c.setLoose(m, true)
-		} else {
-			s.noteAwaited(key, 0)
-		}
+		c.setLoose(c.byKey[key], true)
 	}
 }
 

@@ -3,7 +3,7 @@ package main
 import "runtime/debug"
 
 // release heads the changelog. Go knows no version of a module that is built from a checkout.
-const release = "0.6.0"
+const release = "0.7.0"
 
 // version is the release, and the commit if the build recorded it.
 func version() string {

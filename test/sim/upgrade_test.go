@@ -9,8 +9,8 @@ import (
 	"atoll/test/drill/scenario"
 )
 
-// lastRelease has the terms of 0.5.0. The cases in test/cases/upgrades run that program itself.
-var lastRelease = level.Release{OldestWire: 6, NewestWire: 7, Needs: 1, Reads: 2}
+// lastRelease has the terms of 0.6.0. The cases in test/cases/upgrades run that program itself.
+var lastRelease = level.Release{OldestWire: 8, NewestWire: 8, Needs: 3, Reads: 3}
 
 func onTheLastRelease() Options {
 	o := idle()

@@ -29,7 +29,7 @@ type Release struct {
 }
 
 // This is the running program.
-var This = Release{OldestWire: 8, NewestWire: 8, Needs: 3, Reads: 3}
+var This = Release{OldestWire: 9, NewestWire: 9, Needs: 4, Reads: 4}
 
 // Wire returns the newest wire version that two releases share.
 func (r Release) Wire(other Release) (version uint8, ok bool) {

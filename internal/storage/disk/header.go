@@ -13,7 +13,7 @@ import (
 
 // Version is the newest format that this build writes. Each version only adds to
 // the one before, so the files of all since oldestVersion are read as they are.
-const Version, oldestVersion = 8, 3
+const Version, oldestVersion = 9, 3
 
 const firstWithGuards = 7
 

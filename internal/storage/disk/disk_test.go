@@ -205,18 +205,18 @@ func firstFrame(payload []byte) []byte {
 }
 
 func TestFormatAndVersion(t *testing.T) {
-	for version := range byte(10) {
+	for version := range byte(11) {
 		birth := ""
 		if version >= 6 {
 			birth = "\x00"
 		}
 		meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll"+string(version)+"\x04mesh\x04node\x04meta"+birth+"blob")))).ReadMeta()
-		if known := version >= 3 && version <= 8; known && (err != nil || string(meta.Body) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
+		if known := version >= 3 && version <= 9; known && (err != nil || string(meta.Body) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
 			t.Errorf("version %d: %q, %v", version, meta.Body, err)
 		}
 	}
-	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x09")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
-		t.Errorf("version 9, with another layout: %v", err)
+	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x0a")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
+		t.Errorf("version 10, with another layout: %v", err)
 	}
 }
 

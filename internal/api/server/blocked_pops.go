@@ -16,10 +16,12 @@ import (
 type blockedPop struct {
 	pop
 	popper
-	waiter  collection.Waiter
-	until   time.Duration
-	doubt   *popDoubt // of its last try, or nil
-	hasSeen bool      // that try only looked, and there were members. One that takes must follow, even if its time is up
+	waiter   collection.Waiter
+	once     []byte // the key of its ID, or nil
+	servedBy popKey
+	until    time.Duration
+	doubt    *popDoubt // of its last try, or nil
+	hasSeen  bool      // that try only looked, and there were members. One that takes must follow, even if its time is up
 	// filled has the keys that may have a member for it, by the notices and by its last try.
 	filled  map[string]bool
 	restsTo time.Duration // it makes no try of its own accord before this
@@ -30,9 +32,8 @@ type blockedPop struct {
 type pops struct {
 	blockedPop *blockedPop // nil unless such a pop has started
 	taker      taker
-	handed     uint64      // the last call that gave the client members, until a host knows that
-	popReceipt *time.Timer // tells it
-	isIdle     bool        // its last pop ran out of time
+	handovers  []handover // oldest first
+	isIdle     bool       // its last pop ran out of time
 	// The Go client waits in short turns, and keeps its place through them.
 	lastPlace  int64
 	timedOutAt time.Duration
@@ -53,14 +54,16 @@ func (c *conn) beginPop(k *call) bool {
 func (c *conn) joinLine(ops []record.Op) {
 	b := c.blockedPop
 	expects := len(b.filled) > 0 || b.called.Load() || b.hasSeen || !b.waiter.Again && !c.isIdle
-	if b.hasSeen, b.waiter.Handed = false, c.handed; b.form != movedItem {
+	if b.hasSeen = false; b.form != movedItem {
 		b.waiter.Epoch = c.server.backend.Status().Tag
 		b.waiter.Looks = !expects && ops[0].Kind != record.Guard || b.waiter.Epoch == 0
 	}
 	if clear(b.filled); b.timeout != 0 {
 		b.waiter.For = max(b.until-c.now, time.Millisecond)
 	}
-	ops = ops[bit(ops[0].Kind == record.Guard):]
+	if ops[0].Kind == record.Guard {
+		b.once, ops = ops[0].Key, ops[1:]
+	}
 	for i := range b.pop.keys {
 		ops[i].Value = b.waiter.Append(ops[i].Value)
 	}
@@ -91,11 +94,9 @@ func (c *conn) newBlockedPop(k *call) *blockedPop {
 // noteTry takes the results of one that was saved, and the place of the key that has served it, or -1.
 func (c *conn) noteTry(p *pop, results []record.Result, served int) {
 	b := c.blockedPop
-	if b.form != movedItem {
-		c.stopReceipt()
-	}
 	if c.attempt.served = served >= 0; c.attempt.served {
-		c.server.popLines.call(&b.popper, b.popper.keys[served], results[served].Number)
+		b.servedBy = b.popper.keys[served]
+		c.server.popLines.call(&b.popper, b.servedBy, results[served].Number)
 		return
 	}
 	b.waiter.Since, c.lastPlace = results[0].Number, results[0].Number
@@ -171,30 +172,13 @@ func (c *conn) leaveLine(k *call, hasGone bool) {
 		c.timedOutAt = c.now
 	case c.attempt.served && !hasGone:
 		if b.form != movedItem {
-			c.handOn()
+			c.handovers = append(c.handovers, handover{Settlement: b.settlement(), key: b.servedBy})
 		}
-	case b.mayHaveTaken(k) && (hasGone || !k.hasID()): // a client that is there can repeat its ID
+	case b.mayHaveTaken(k):
 		c.undoPop()
 	case !c.attempt.served && b.waiter.Again: // or the host would keep members for it
-		c.server.send(b.errand(collection.Waiter{ID: b.waiter.ID, Call: b.waiter.Call, Errand: collection.Leave})[:1], func(order.Outcome) {})
+		leave := collection.Waiter{ID: b.waiter.ID, Call: b.waiter.Call, Errand: collection.Leave}
+		c.server.send([]record.Op{leave.Op(b.query.Type, b.pop.keys[0])}, func(order.Outcome) {})
 	}
 	c.blockedPop = nil
-}
-
-// errand gives an op for each of the pop's keys.
-func (b *blockedPop) errand(w collection.Waiter) (ops []record.Op) {
-	for _, key := range b.popper.keys {
-		ops = append(ops, errandOp(collection.All(key.of, []byte(key.key)), w))
-	}
-	return ops
-}
-
-func errandOp(q *collection.Query, w collection.Waiter) record.Op {
-	q.Limit = 0
-	return record.Op{Kind: record.Select, Key: q.Keys[0], Value: w.Append(q.Append(nil)), Cond: record.Derived}
-}
-
-// send runs a request of the node's own.
-func (s *Server) send(ops []record.Op, done func(order.Outcome)) {
-	s.backend.Write(&order.Request{Ops: ops, Deadline: s.backend.Now() + s.hold, Done: done})
 }

@@ -87,7 +87,7 @@ func (c *conn) serve() {
 	defer c.sock.close()
 	defer c.account(0)
 	defer c.stopListening()
-	defer func() { c.server.takers.put(c.taker) }()
+	defer c.endHandovers()
 	defer c.stopBlocking()
 	defer func() {
 		c.giveUpPlaces()
@@ -290,9 +290,12 @@ func (c *conn) flush() {
 	c.tellOpen()
 	c.reportLeftOut()
 	c.finishBegun()
+	c.reviewHandovers()
+	before := c.sock.sentInAll()
 	if c.out.Buf = c.sock.send(c.out.Buf); c.trail != nil && len(c.out.Buf) == 0 && !c.sock.deaf.Load() {
 		c.trail.Sent(c.sock.sentInAll(), len(c.queue) > 0, c.now)
 	}
+	c.noteSent(before)
 	c.attempt.start = len(c.out.Buf) // no reply is sent in part
 	c.account(c.unread() + c.queuedBytes + c.tx.weight())
 }

@@ -52,6 +52,13 @@ func (e *endpoint) State() guard.State {
 	return guard.State{Acked: int64(info.Bytes_acked), Left: info.State != unix.BPF_TCP_ESTABLISHED, Retransmits: info.Retransmits > 0}
 }
 
+// hadClosed reports, once, that the connection has been reset after its client's close. So that had all which it has acknowledged, and no more.
+func (e *endpoint) hadClosed() bool {
+	var failure int
+	_ = e.raw.Control(func(fd uintptr) { failure, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_ERROR) })
+	return syscall.Errno(failure) == syscall.EPIPE
+}
+
 // resentSince reports whether the kernel has had to send again what it was last given, so long ago.
 func (e *endpoint) resentSince(age time.Duration) bool {
 	info := e.info()

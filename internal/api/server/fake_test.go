@@ -40,12 +40,13 @@ type fake struct {
 	merging         atomic.Bool
 	turnedUp        atomic.Int64
 	seeking, unmet  atomic.Bool
-	tearsAt         atomic.Int64                // counts down the calls of Intact to the next gap
-	arrivals        atomic.Pointer[chan func()] // if not nil, for the test to let them go on
-	lead            atomic.Int64                // of its mesh clock
-	pause           atomic.Int64                // for which the next reader of its clock is held up
-	drag            atomic.Int64                // for which every reader is
-	stopsAt, lost   atomic.Int64                // where its clock waits, if not 0, and for how long it has; see runFor
+	tearsAt         atomic.Int64                        // counts down the calls of Intact to the next gap
+	arrivals        atomic.Pointer[chan func()]         // if not nil, for the test to let them go on
+	diverted        atomic.Pointer[chan *order.Request] // if not nil, for the test to answer
+	lead            atomic.Int64                        // of its mesh clock
+	pause           atomic.Int64                        // for which the next reader of its clock is held up
+	drag            atomic.Int64                        // for which every reader is
+	stopsAt, lost   atomic.Int64                        // where its clock waits, if not 0, and for how long it has; see runFor
 	givenUp         atomic.Int32
 	allowance       atomic.Pointer[order.Allowance]
 	held            atomic.Pointer[frontier.Frontier]
@@ -184,7 +185,7 @@ func (f *fake) Store() *store.Store {
 }
 
 func (f *fake) Status() status.Summary {
-	return status.Summary{Node: "n1", Site: "hq", Role: "keeper", Host: "n2", Standby: "n3", Epoch: "e1", Members: 3, Joined: true, Settled: true, Seeking: f.seeking.Load(), Unmet: f.unmet.Load(), Expecting: f.expecting.Load(), Merging: f.merging.Load(), TurnedUp: f.turnedUp.Load()}
+	return status.Summary{Node: "n1", Site: "hq", Role: "keeper", Host: "n2", Standby: "n3", Epoch: "e1", Tag: 1, Members: 3, Joined: true, Settled: true, Seeking: f.seeking.Load(), Unmet: f.unmet.Load(), Expecting: f.expecting.Load(), Merging: f.merging.Load(), TurnedUp: f.turnedUp.Load()}
 }
 
 func (f *fake) Write(r *order.Request) {
@@ -192,6 +193,9 @@ func (f *fake) Write(r *order.Request) {
 		f.t.Errorf("a write has %v, but the server waits only %v for its answer", left, f.server.backstop)
 	}
 	if f.stuck.Load() {
+		return
+	} else if diverted := f.diverted.Load(); diverted != nil {
+		*diverted <- r
 		return
 	}
 	f.mu.Lock()
@@ -307,8 +311,10 @@ type client struct {
 	w io.Writer // for commands
 }
 
-func (f *fake) dial() *client {
-	conn, err := net.Dial("tcp", f.addr)
+func (f *fake) dial() *client { return f.dialWith(new(net.Dialer)) }
+
+func (f *fake) dialWith(dialer *net.Dialer) *client {
+	conn, err := dialer.Dial("tcp", f.addr)
 	if err != nil {
 		f.t.Fatal(err)
 	}

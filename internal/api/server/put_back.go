@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,15 +12,8 @@ import (
 	"atoll/internal/island/order"
 )
 
-// The mesh keeps what a blocked pop has taken until this node says that its client has it, or has it put back; see collection.Taking.
+// The mesh keeps what a blocked pop has taken until this node says that its client has it, or has it put back; see collection.Settlement.
 // A move needs none of this, since its item is in a list. See journal/decisions/pops-keep-their-jobs.md.
-
-const (
-	// A question that a host cannot settle is put again after twice as long each time, and soon again in each new epoch.
-	firstPause, longestPause = 100 * time.Millisecond, 10 * time.Minute
-	// rollAnswers leave a host time to ask its island how the pop's epoch ended.
-	rollAnswers = 3
-)
 
 // A taker names a connection's pops to the hosts.
 type taker struct{ id, calls uint64 }
@@ -53,9 +45,25 @@ func (t *takers) put(spare taker) {
 
 // A popDoubt is of a try that may have taken members. Its client makes no other meanwhile.
 type popDoubt struct {
-	reply          string // its UNCERTAIN
-	until          time.Duration
-	settled, lasts atomic.Bool
+	reply string // its UNCERTAIN
+	until time.Duration
+	keys  atomic.Int64 // for which no host has settled it
+	lasts atomic.Bool
+	wake  func()
+}
+
+// settleKey and last take a nil doubt too.
+func (d *popDoubt) settleKey() {
+	if d != nil && d.keys.Add(-1) == 0 {
+		d.wake()
+	}
+}
+
+func (d *popDoubt) last() {
+	if d != nil {
+		d.lasts.Store(true)
+		d.wake()
+	}
 }
 
 // checkPopper comes before a try is answered, and reports whether it may be. A client that has closed meanwhile gets nothing.
@@ -93,62 +101,20 @@ func (k *call) isInDoubt() bool {
 	return f != nil && f.started && (f.givenUp || !f.landed.Load() || f.outcome.Fate == order.Uncertain)
 }
 
-// handOn follows a reply with members. The connection's next try tells the host so, unless that is long in coming.
-func (c *conn) handOn() {
-	c.stopReceipt()
-	b := c.blockedPop
-	receipt := b.errand(collection.Waiter{ID: b.waiter.ID, Handed: b.waiter.Call, Errand: collection.Leave})[:1]
-	c.handed, c.popReceipt = b.waiter.Call, time.AfterFunc(secondTry, func() { c.server.settle(receipt, new(popDoubt), func() {}) })
+// settlement is a release of the last try.
+func (b *blockedPop) settlement() collection.Settlement {
+	return collection.Settlement{Try: b.waiter.Name(), Epoch: b.waiter.Epoch, Once: b.once}
 }
 
-func (c *conn) stopReceipt() {
-	if c.handed != 0 {
-		c.popReceipt.Stop()
-		c.handed = 0
-	}
-}
-
-// undoPop has all that the last try may have taken put back. Later ones have another ID, so that the mesh keeps that one's note.
+// undoPop has all that the last try may have taken put back. A name takes only once, so later tries have another.
 func (c *conn) undoPop() *popDoubt {
-	b, doubt := c.blockedPop, new(popDoubt)
-	w := b.waiter
-	w.Errand = collection.GiveBack
-	go c.server.settle(b.errand(w), doubt, c.sock.wake)
-	c.taker, c.handed = c.server.takers.get(), 0
+	b, doubt := c.blockedPop, &popDoubt{wake: c.sock.wake}
+	doubt.keys.Store(int64(len(b.popper.keys)))
+	c.server.settle(b.settlement(), doubt, b.popper.keys...)
+	c.taker = c.server.takers.get()
 	c.taker.calls++
-	b.waiter.ID, b.waiter.Call, b.waiter.Handed = c.taker.id, c.taker.calls, 0
+	b.waiter.ID, b.waiter.Call = c.taker.id, c.taker.calls
 	return doubt
-}
-
-// settle repeats an errand until a host has done it. The one that can may be in another island.
-func (s *Server) settle(errand []record.Op, doubt *popDoubt, wake func()) {
-	var epoch uint64
-	var pause, dueAt time.Duration
-	answers, outcome := 0, make(chan order.Outcome, 1)
-	for end := s.backend.Now() + collection.TakingKept; !s.poller.closed.Load() && s.backend.Now() < end; time.Sleep(min(pause, secondTry)) {
-		mesh := s.backend.Status()
-		if mesh.Tag != epoch {
-			epoch, pause, dueAt = mesh.Tag, 0, 0
-		}
-		if s.backend.Now() < dueAt {
-			continue
-		}
-		s.send(slices.Clone(errand), func(o order.Outcome) { outcome <- o })
-		o := <-outcome
-		if slices.ContainsFunc(o.Results, func(r record.Result) bool { return o.Fate == order.Saved && r.Status == record.Applied }) {
-			doubt.settled.Store(true)
-			wake()
-			return
-		}
-		if answers += bit(o.Fate == order.Saved); answers == rollAnswers {
-			doubt.lasts.Store(true)
-			wake()
-		}
-		if pause = min(cmp.Or(2*pause, firstPause), longestPause); o.Fate != order.Saved || mesh.Merging {
-			pause = min(pause, secondTry/2)
-		}
-		dueAt = s.backend.Now() + pause
-	}
 }
 
 // awaitsDoubt reports whether a waiting pop is still in doubt. If so, it says whether its client must now be told.
@@ -157,7 +123,7 @@ func (c *conn) awaitsDoubt() (inDoubt, tells bool) {
 	switch {
 	case b == nil || b.doubt == nil:
 		return false, false
-	case b.doubt.settled.Load():
+	case b.doubt.keys.Load() == 0:
 		b.doubt, b.hasSeen = nil, true // its members may be back
 		return false, false
 	case b.doubt.lasts.Load() || c.now >= b.doubt.until || c.hungUp || c.stopping.Load():

@@ -132,6 +132,7 @@ type Server struct {
 	classes        atomic.Pointer[classes] // nil until set
 	admission      admission
 	takers         takers
+	errands        errands
 	popLines       popLines
 	floors         comingFloors
 	// heldForFloors has, by key and session, the top of a write that has waited for its token's floor.
@@ -178,8 +179,8 @@ func New(cfg Config, backend Backend) (*Server, error) {
 		process: rand.Uint64(), gates: newGates(), poller: poller, waitlist: waitlist{byKey: map[uint64][]*ticket{}},
 		cfg: cfg, backend: backend, started: backend.Now(),
 		hold: cfg.Timeout * 96 / 100, readHold: cfg.Timeout * 98 / 100, backstop: cfg.Timeout * 99 / 100,
-		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
-		conns: map[int64]*conn{}, held: map[*conn]want{},
+		hub:     watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
+		errands: errands{byKey: map[popKey]*errandQueue{}}, conns: map[int64]*conn{}, held: map[*conn]want{},
 	}
 	s.FollowUsers()
 	s.admission.intake.Life = s.hold

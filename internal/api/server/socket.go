@@ -200,10 +200,10 @@ func (s *socket) send(b []byte) []byte {
 			return nil
 		}
 	}
-	s.sent += int64(len(b))
-	if rest := s.push(b); s.errno == syscall.EPIPE || s.errno == syscall.ECONNRESET {
+	rest := s.push(b)
+	if s.errno == syscall.EPIPE || s.errno == syscall.ECONNRESET {
 		s.deaf.Store(true)
-	} else if len(rest) > 0 {
+	} else if s.sent += int64(len(b)); len(rest) > 0 {
 		if len(rest) < cap(b)/2 { // only the rest counts, so it must not keep much more alive
 			rest = bytes.Clone(rest)
 		}

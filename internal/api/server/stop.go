@@ -8,12 +8,13 @@ const (
 	lastRepliesWait  = 250 * time.Millisecond
 )
 
-// drain lets each connection answer the commands that it has read.
+// drain lets each connection answer the commands that it has read, and then tells the host what became of their pops.
 func (s *Server) drain() {
 	s.each((*conn).stop)
 	defer time.AfterFunc(lastCommandsWait, func() { s.each((*conn).expire) }).Stop()
 	defer time.AfterFunc(min(s.cfg.Timeout, lastCommandsWait+lastRepliesWait), func() { s.each(func(c *conn) { c.sock.abort() }) }).Stop()
 	s.running.Wait()
+	s.awaitErrands()
 }
 
 // expire makes the connection's commands run out of time now.

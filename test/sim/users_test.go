@@ -234,3 +234,22 @@ links:
 		b.Mend()
 	})
 }
+
+func TestARevocationOutlastsACrashOfANodeWhoseMetaCouldNotGrow(t *testing.T) {
+	onSeeds(t, triangleOfSites, idleKeepers(), func(b bench) {
+		b.addUsers("hq-0", 1)
+		b.set("hq-0", "k", "old")
+		b.Run(3 * time.Second)
+		m := b.Machine("south-1")
+		m.Disk.SetCapacity(m.Disk.Used())
+		b.setUsers("hq-0", 20, "off")
+		b.set("hq-0", "k", "new")
+		b.Run(time.Second)
+		b.Do("{do: split, sides: [[south-1], [rest]]}")
+		b.Kill(m, true)
+		b.Start(m, "")
+		if b.Run(time.Second); m.Node.Users().Roster("", "", nil, nil)["guest-0"].On {
+			b.t.Error("the user is on")
+		}
+	})
+}

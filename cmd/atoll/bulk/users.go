@@ -11,6 +11,7 @@ import (
 
 	"atoll/client"
 	"atoll/cmd/atoll/bulk/backup"
+	"atoll/internal/api/server"
 	"atoll/internal/data/users"
 )
 
@@ -71,7 +72,7 @@ func (s *Spool) LoadUsers(ctx context.Context, c *client.Client, note func(strin
 	}
 	self, wanted := fmt.Sprint(reply), userList{}
 	for _, user := range s.users {
-		wanted[user.Key] = strings.Split(user.Value, " ")
+		wanted[user.Key] = withoutNewCommands(user.Key, strings.Split(user.Value, " "), note)
 	}
 	if rules := wanted[users.Default]; len(rules) > 1 && isHash(rules[1]) {
 		wanted[users.Default] = unpinned(rules, present[users.Default], onNode[users.Default], note)
@@ -91,6 +92,18 @@ func (s *Spool) LoadUsers(ctx context.Context, c *client.Client, note func(strin
 		err = restore(others[i])
 	}
 	return func() error { return restore(self) }, err
+}
+
+// withoutNewCommands keeps the rules of an old backup from granting what its release did not have, and its user would not have had.
+func withoutNewCommands(name string, rules []string, note func(string)) []string {
+	withheld := users.NeverGranted(rules, server.Catalogue())
+	for _, command := range withheld {
+		rules = append(rules, "-"+command)
+	}
+	if len(withheld) > 0 {
+		note(fmt.Sprintf("User %q gets none of these commands, which are newer than the backup: %s", name, strings.Join(withheld, " ")))
+	}
+	return rules
 }
 
 func setUser(ctx context.Context, c *client.Client, name string, rules []string) error {

@@ -1,8 +1,11 @@
 package bulk
 
 import (
+	"slices"
 	"strings"
 	"testing"
+
+	"atoll/internal/api/server"
 )
 
 func TestAnOldBackupPinsNoNodesOwnPassword(t *testing.T) {
@@ -20,5 +23,18 @@ func TestAnOldBackupPinsNoNodesOwnPassword(t *testing.T) {
 		if strings.Join(got, " ") != c.want || noted != c.noted {
 			t.Errorf("%s: %q, with a note: %v", name, got, noted)
 		}
+	}
+}
+
+func TestAnOldBackupsUserGainsNoNewWrite(t *testing.T) {
+	rules := []string{"on", "+@all"}
+	for name, groups := range server.Catalogue() {
+		if slices.Contains(groups, "@write") && !slices.Contains(groups, "@list") && !strings.Contains(name, "zpop") && name != "bzmpop" {
+			rules = append(rules, "-"+name)
+		}
+	}
+	got := withoutNewCommands("guest", rules, func(string) {})
+	if !slices.Contains(got, "-rpush") || !slices.Contains(got, "-bzpopmin") {
+		t.Errorf("it adds only %q", got[len(rules):])
 	}
 }

@@ -11,10 +11,10 @@ import (
 	"atoll/internal/storage/disk"
 )
 
-const passwordFlag = "password-file"
+const passwordFlag, originFlag = "password-file", "allow-origin"
 
-// guards are the flags that keep strangers off a node's ports. No start may quietly go back to an older value of one.
-var guards = []string{passwordFlag, "tls-cert", "tls-key"}
+// guards are the flags that keep strangers off a node's ports, or its writes on two disks. No start may quietly go back to an older value of one.
+var guards = []string{passwordFlag, "tls-cert", "tls-key", originFlag, "solo"}
 
 // A marker is an empty file, which fits a full disk, and says that File lacks the value that a guard had at the last start.
 // Its name ends with "=" and that value, unless that is too long, or came from a source that the folder does not keep.
@@ -45,11 +45,11 @@ func (s *Settings) recallMarkers(dir string) {
 	}
 }
 
-// CheckGuards refuses a start that would go back to an older password or certificate, or to none.
+// CheckGuards refuses a start that would go back to an older value of one, or to none.
 func (s *Settings) CheckGuards() error {
 	for _, name := range guards {
 		if s.markers[name] == markerOf(name) && !s.given[name] {
-			return fmt.Errorf("the last start had a password or certificate that the folder does not remember: set it as then, or give --%s, or --%[1]s= for none", name)
+			return fmt.Errorf("the last start had a password, certificate or origin that the folder does not remember: set it as then, or give --%s, or --%[1]s= for none", name)
 		}
 	}
 	return nil
@@ -63,7 +63,7 @@ func (s *Settings) RememberGuards(folder disk.FS) error {
 			if err = s.note(name); err == nil && (s.saved[name] != before || s.markers[name] != "") && s.mark(folder, name, "="+url.QueryEscape(s.saved[name])) != nil {
 				err = s.mark(folder, name, "")
 			}
-		} else if name == passwordFlag && before != "" && before != text(s.flags.Lookup(name)) {
+		} else if (name == passwordFlag || name == originFlag) && before != "" && before != text(s.flags.Lookup(name)) {
 			err = s.mark(folder, name, "")
 		}
 		if err != nil {

@@ -63,7 +63,7 @@ func TestNoStartFallsBackToAnOlderPassword(t *testing.T) {
 		}
 	}
 	full := fullFolder{folder}
-	for _, name := range guards {
+	for _, name := range []string{passwordFlag, "tls-cert", "tls-key", "allow-origin", "solo"} {
 		expect("refused", readOnlyFolder{folder}, "--"+name+"=/old")
 	}
 	expect("/old", folder, "--password-file=/old")

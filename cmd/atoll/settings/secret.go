@@ -6,6 +6,9 @@ import (
 	"os"
 )
 
+// byteOrderMark is what some editors start a text file with.
+const byteOrderMark = "\uFEFF"
+
 // ReadSecret reads a secret or a password from the file at path, or with no path from
 // the environment variable. It calls warn if other users can read the file.
 func ReadSecret(path, variable string, warn func(path string)) ([]byte, error) {
@@ -16,7 +19,7 @@ func ReadSecret(path, variable string, warn func(path string)) ([]byte, error) {
 		warn(path)
 	}
 	text, err := os.ReadFile(path)
-	if text = bytes.TrimSpace(text); err == nil && len(text) == 0 {
+	if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte(byteOrderMark))); err == nil && len(text) == 0 {
 		err = fmt.Errorf("%s is empty", path)
 	}
 	return text, err

@@ -372,7 +372,7 @@ func (c *conn) peek(args [][]byte) {
 	if s, ok := c.source.(*store.Store); ok {
 		info.Found = s.Glimpse(info.Type, args[1])
 	}
-	if !c.user.Unlimited && refusalThrough(c.user, "atoll.peek", readers[info.Type]) != "" {
+	if !c.user.Unlimited && !c.user.MayRun(readers[info.Type]) { // its name grants no more than a GET
 		info.Found = nil
 	}
 	if c.valueFields(&info, 1+2*bit(info.Found != nil)); info.Found != nil {

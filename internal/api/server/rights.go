@@ -92,6 +92,9 @@ func (cmd *command) fullName(args [][]byte) string {
 // catalogue is set in init, since it reads the table of commands, and ACL in that table reads it.
 var catalogue func() users.Catalogue
 
+// Catalogue gives the groups of each command.
+func Catalogue() users.Catalogue { return catalogue() }
+
 func init() {
 	catalogue = sync.OnceValue(func() users.Catalogue {
 		known := users.Catalogue{}
@@ -207,9 +210,12 @@ func refusalFor(u *users.User, cmd *command, args [][]byte) string {
 			return errNoChannel
 		}
 	case cmd.kind == write && cmd.ops != nil:
-		// A command that has no ops is refused for that.
-		if ops, _ := cmd.ops(nil, args); slices.ContainsFunc(ops, func(op record.Op) bool { return !mayApply(u, op) }) {
-			return errNoKey
+		if slices.Contains(showsNoValue, name) {
+			if !u.Writable.Match(args[1]) {
+				return errNoKey
+			}
+		} else if ops, _ := cmd.ops(nil, args); slices.ContainsFunc(ops, func(op record.Op) bool { return !mayApply(u, op) }) {
+			return errNoKey // one that has no ops is refused for that
 		}
 	case name != "atoll.release" && !cmd.whole: // these name no key
 		if slices.ContainsFunc(cmd.keysOf(args), func(key []byte) bool { return !u.Readable.Match(key) }) {
@@ -227,6 +233,9 @@ func refusalOfAny(u *users.User, commands []queued) string {
 	}
 	return ""
 }
+
+// showsNoValue are writes of one key whose ops read it, but whose answers are only counts.
+var showsNoValue = strings.Fields("append setrange lpushx rpushx linsert lset lrem ltrim xtrim xdel xack zremrangebyrank zremrangebyscore zremrangebylex")
 
 // mayApply follows Redis: a write whose answer tells of the old value needs the right to read too.
 func mayApply(u *users.User, op record.Op) bool {

@@ -79,3 +79,14 @@ func TestNoCategoryBringsBackACommandThatNeedsItsName(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatShowsNoValueNeedsNoRightToRead(t *testing.T) {
+	f, mesh, _ := startWithAna(t)
+	mesh.setAna(t, "resetkeys %W~log")
+	for line, want := range map[string]bool{"ltrim log 0 9": true, "lset log 0 a": true, "lrem log 0 a": true, "linsert log before a b": true,
+		"lpushx log a": true, "xtrim log maxlen 5": true, "append log a": true, "ltrim other 0 9": false, "lpop log": false, "lmove log log left left": false} {
+		if args := argsOfLine(line); (refusalFor(f.server.User("ana"), find(args[0]), args) == "") != want {
+			t.Errorf("%s should be allowed: %v", line, want)
+		}
+	}
+}

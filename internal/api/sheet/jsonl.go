@@ -137,11 +137,15 @@ func textOf(raw json.RawMessage) (text, problem string) {
 		return string(raw[1 : len(raw)-1]), ""
 	}
 	_ = json.Unmarshal(raw, &text) // its line has been parsed
-	// The decoder puts U+FFFD in place of half a surrogate pair.
-	if strings.Count(text, "\ufffd") > bytes.Count(raw, []byte("\ufffd"))+bytes.Count(bytes.ToLower(raw), []byte(`\ufffd`)) {
+	if HasHalfPair(raw, text) {
 		return "", "has half of a surrogate pair"
 	}
 	return text, ""
+}
+
+// HasHalfPair reports whether the decoder has put U+FFFD in place of half a surrogate pair, in the text that it made of raw.
+func HasHalfPair(raw []byte, text string) bool {
+	return strings.Count(text, "\ufffd") > bytes.Count(raw, []byte("\ufffd"))+bytes.Count(bytes.ToLower(raw), []byte(`\ufffd`))
 }
 
 type jsonlWriter struct {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -166,7 +167,26 @@ func (s *session) decode(into any) (sound bool, err error) {
 	body, err := bodyOf(s.w, s.r)
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
-	return json.Valid(body) && utf8.Valid(body) && decoder.Decode(into) == nil, err
+	return json.Valid(body) && utf8.Valid(body) && decodesExactly(body) && decoder.Decode(into) == nil, err
+}
+
+// decodesExactly reports whether valid JSON has no null for an item, and no half of a surrogate pair. The decoder would make up a value.
+func decodesExactly(body []byte) bool {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	for depth := 0; ; {
+		from := decoder.InputOffset()
+		token, err := decoder.Token()
+		switch text, _ := token.(string); {
+		case err != nil:
+			return err == io.EOF
+		case token == nil && depth > 1, sheet.HasHalfPair(body[from:decoder.InputOffset()], text):
+			return false
+		case token == json.Delim('['), token == json.Delim('{'):
+			depth++
+		case token == json.Delim(']'), token == json.Delim('}'):
+			depth--
+		}
+	}
 }
 
 func incrementKey(s *session, key string) error {

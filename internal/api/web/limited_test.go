@@ -40,3 +40,13 @@ func TestALimitedUsersPipelineAnswersAsSingleCommandsDo(t *testing.T) {
 		crew.hears("[message ward:c hello")
 	})
 }
+
+func TestPeekingByNameShowsNoMembers(t *testing.T) {
+	m := meshtest.Start(t)
+	admin := appAt(t, m, meshtest.Keeper, "")
+	admin.expect("ACL SETUSER crew on >crew123 ~* +@read -@hash +atoll.peek", "OK", "HSET h f private", "1", "SADD s open", "1")
+	crew := appAt(t, m, meshtest.Keeper, "crew")
+	if hash, set := crew.ask("ATOLL.PEEK h"), crew.ask("ATOLL.PEEK s"); strings.Contains(hash, "private") || !strings.Contains(set, "open") {
+		t.Errorf("a user who may read only the set saw %s and %s", hash, set)
+	}
+}

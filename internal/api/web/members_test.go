@@ -138,3 +138,11 @@ func TestListsOverHTTP(t *testing.T) {
 		c.expect(400, "out of range", "PUT"+key+"?type=list&member=103", "c")
 	}
 }
+
+func TestNoValueIsMadeUpForABadItem(t *testing.T) {
+	c, key := callerOf(t, calm(t), meshtest.Keeper), "POST /v1/keys/"+meshtest.Prefix(t)
+	for _, body := range []string{`{"rpush": ["a", null]}`, `{"lpush": ["\ud83d"]}`, `{"append": {"f": null}}`, `{"append": {"\ud83d": "v"}}`, `{"stock": {"base": null}}`} {
+		c.expect(400, "the body must be", key, body)
+	}
+	c.expect(200, `{"length":3}`, key, `{"pop": null, "rpush": ["", "\ud83d\ude00", "\ufffd"]}`)
+}

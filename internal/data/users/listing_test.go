@@ -1,6 +1,7 @@
 package users
 
 import (
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -61,6 +62,58 @@ func TestNoListingGivesMoreThanItsUserHas(t *testing.T) {
 			if has && !had || had && !has && !split || before.MayRun(command) != after.MayRun(command) {
 				t.Fatalf("seed %d: %s could use %s: %v, and can after a restore: %v", seed, before.Line(withOwn), own, had, has)
 			}
+		}
+	}
+}
+
+// splitEdits gives a table in which up to three islands have made some of the words.
+func splitEdits(t *testing.T, seed uint64, words []string) *Table {
+	r, base := rand.New(rand.NewPCG(seed, 0)), edited(t, new(Table), 1, 1, "on")
+	sides := []*Table{base, base, base}
+	for time := range uint64(8) {
+		side := r.IntN(len(sides))
+		if sides[side] = edited(t, sides[side], uint32(2+side), 2+time, words[r.IntN(len(words))]); r.IntN(5) == 0 {
+			sides[side] = merged(sides[side], sides[r.IntN(len(sides))])
+		}
+	}
+	return merged(merged(sides[0], sides[1]), sides[2])
+}
+
+func TestNoListingGrantsALaterReleasesCommandThatItsUserWouldLack(t *testing.T) {
+	later := maps.Clone(withOwn)
+	for _, groups := range []string{"", "@write", "@hash", "@string", "@write @hash", "@write @string"} {
+		later["new"+groups] = strings.Fields(groups)
+	}
+	for seed := range uint64(2000) {
+		table := splitEdits(t, seed, strings.Fields("-@string +@string -@hash +@hash -@write +@write +@all -@all +atoll.take -decrby +hset"))
+		words := table.Roster("", "", withOwn, nil)["u"].CommandRules(withOwn)
+		kept, restored := table.Roster("", "", later, nil)["u"], edited(t, new(Table), 1, 1, strings.Join(words, " ")).Roster("", "", later, nil)["u"]
+		for name := range later {
+			if restored.MayRun(name) && !kept.MayRun(name) ||
+				restored.MayRun("atoll.take") && restored.MayDoThrough(name, "atoll.take", later) && !kept.MayDoThrough(name, "atoll.take", later) && withOwn[name] != nil {
+				t.Fatalf("seed %d: %q grants %s", seed, words, name)
+			}
+		}
+	}
+}
+
+func TestAnOldListingGrantsNoNewerCommandOfAKindThatItSpellsOut(t *testing.T) {
+	known := Catalogue{"get": {"@read"}, "keys": {"@read"}, "scan": {"@read"}, "set": {"@write"}, "del": {"@write"}, "incr": {"@write"},
+		"lrange": {"@read"}, "blpop": {"@write"}}
+	for line, want := range map[string]string{
+		"+@all -del -incr -keys -scan -set": "blpop lrange",
+		"+@all -del -incr -set":             "blpop",
+		"-@all +@read -keys -scan":          "lrange",
+		"+@all -del -keys":                  "",
+		"+@all -del -incr -set +blpop":      "",
+	} {
+		if got := strings.Join(NeverGranted(strings.Fields(line), known), " "); got != want {
+			t.Errorf("%s: got %q, want %q", line, got, want)
+		}
+		edit, _ := Set("u", strings.Fields(line), known)
+		table, _, _ := new(Table).edited([]Edit{edit}, stamp{1, 1})
+		if now := table.Roster("", "", known, nil)["u"].MeshLine(known); NeverGranted(strings.Fields(now), known) != nil {
+			t.Errorf("%s passes for an old listing", now)
 		}
 	}
 }

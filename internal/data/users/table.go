@@ -55,6 +55,12 @@ func (t *Table) join(other *Table) (joined, changes *Table) {
 	return joined, changes
 }
 
+// With gives t itself if other adds nothing.
+func (t *Table) With(other *Table) *Table {
+	joined, _ := t.join(other)
+	return joined
+}
+
 // Empty reports that no user has ever been changed.
 func (t *Table) Empty() bool { return len(t.byName) == 0 }
 

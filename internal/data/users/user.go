@@ -2,7 +2,6 @@ package users
 
 import (
 	"crypto/subtle"
-	"maps"
 	"slices"
 	"strings"
 
@@ -177,65 +176,16 @@ func (u *User) KeyRules() (words []string) {
 // ChannelRules is KeyRules for channels.
 func (u *User) ChannelRules() []string { return marked("&", u.Channels) }
 
-// CommandRules is KeyRules for commands. After a merge, no order of the rules may say what holds, so single commands follow them.
-func (u *User) CommandRules(known Catalogue) []string {
-	implied := u.history.revocationsByName()
-	listed := slices.DeleteFunc(slices.Clone(u.history), func(e entry) bool { return e.topic != commands || slices.ContainsFunc(implied, e.equal) })
-	for _, grant := range slices.Clone(listed) { // it must stand before the revocations that it has not seen
-		if grant.grants && u.gainsThrough(grant.item, listed.inOrder(), known) {
-			listed = listed.withPastFirst(grant)
-		}
-	}
-	inOrder := listed.inOrder()
-	var words []string
-	for _, e := range inOrder {
-		words = append(words, commandWord(e.item, e.grants))
-	}
-	if len(words) > 1 && words[1] == "+@all" {
-		words = words[1:]
-	}
-	for _, name := range slices.Sorted(maps.Keys(known)) {
-		if may := u.commands[name] && !u.gainsThrough(name, inOrder, known); inOrder.allows(commands, name, known[name]) != may {
-			inOrder = inOrder.with([]rule{{commands, name, may}}, 0, 0)
-			words = append(words, commandWord(name, may))
-		}
-	}
-	return words
-}
-
-// gainsThrough reports whether other rules would let one of Atoll's own commands do more than it does for u.
-func (u *User) gainsThrough(own string, other history, known Catalogue) bool {
-	if !strings.HasPrefix(own, "atoll.") || !other.grantsByName(own) {
-		return false
-	}
-	for command, groups := range known {
-		if other.allows(commands, own, groups) && !u.MayDoThrough(command, own, known) {
-			return true
-		}
-	}
-	return false
-}
-
-func commandWord(item string, grants bool) string {
-	if item == all {
-		item = "@all"
-	}
-	if grants {
-		return "+" + item
-	}
-	return "-" + item
-}
-
 // Line is u in ACL LIST.
 func (u *User) Line(known Catalogue) string {
-	return u.lineWith(append(u.Flags(), marked("#", u.Hashes)...), known)
+	return u.lineWith(append(u.Flags(), marked("#", u.Hashes)...), u.CommandRules(known))
 }
 
 // MeshLine is Line as it holds on every node, and so has no node's own password. For Default its second rule is
 // nopass if each node asks for its own, and otherwise resetpass.
 func (u *User) MeshLine(known Catalogue) string {
 	if u.Name != Default {
-		return u.Line(known)
+		return u.lineWith(append(u.Flags(), marked("#", u.Hashes)...), u.datedRules(known))
 	}
 	h := slices.Concat(givens(""), givens("any"), u.stored)
 	login, hashes := []string{u.Flags()[0], "resetpass"}, slices.DeleteFunc(h.allowed(passwords), func(item string) bool { return !isNamed(item) })
@@ -251,15 +201,15 @@ func (u *User) MeshLine(known Catalogue) string {
 			}
 		}
 	}
-	return u.lineWith(append(login, marked("#", hashes)...), known)
+	return u.lineWith(append(login, marked("#", hashes)...), u.datedRules(known))
 }
 
-func (u *User) lineWith(login []string, known Catalogue) string {
+func (u *User) lineWith(login, commandRules []string) string {
 	listening := u.ChannelRules()
 	if !isAll(u.Channels) {
 		listening = slices.Insert(listening, 0, "resetchannels")
 	}
-	return strings.Join(slices.Concat([]string{"user", u.Name}, login, u.KeyRules(), listening, u.CommandRules(known)), " ")
+	return strings.Join(slices.Concat([]string{"user", u.Name}, login, u.KeyRules(), listening, commandRules), " ")
 }
 
 func marked(mark string, items []string) (words []string) {

@@ -59,7 +59,7 @@ func TestMerges(t *testing.T) {
 		{"on ~x*", "resetkeys ~y*", "allkeys", "on ~y* -@all"},
 		{"on allkeys", "resetkeys ~y*", "resetkeys %R~y* ~z*", "on %R~y* -@all"},
 		{"on", "reset on >a ~x* +get", "reset on >a ~x* +get", "on #a ~x* -@all +get"},
-		{"on +get", "-set", "+@read +@write", "on -@all +get -set +@read +@write -set"},
+		{"on +get", "-set", "+@read +@write", "on -@all +get +@read +@write -set"},
 		{"on +flushdb", "+@all", "", "on -@all +flushdb +@all"},
 		{"on +flushdb", "-@all +@all", "", "on +@all"},
 	} {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"atoll/internal/data/users"
+	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
@@ -29,6 +30,9 @@ type seeking struct {
 	droppedAt    time.Duration // a link, last
 	hasUsers     bool
 	firstUsersAt time.Duration // if they came in this run
+
+	preceded *users.Table // the last that the replica was given
+	follower func()       // see FollowUsers
 }
 
 // noteThaw follows a freeze. A node that knows no user takes heed only of a long one; see awaitsSleeper.
@@ -87,8 +91,26 @@ func (n *Node) wireUsers() {
 	if n.meta.users == nil {
 		n.meta.users = new(users.Table)
 	}
-	n.users.Start(n.meta.users)
-	n.seeking.met, n.seeking.hasUsers = n.meta.Member, !n.meta.users.Empty()
+	table := n.meta.users
+	if logged := n.replica.Precedent(); logged != nil {
+		table = table.With(users.ReadTable(wire.NewReader(logged)))
+	}
+	n.users.Start(table)
+	n.seeking.met, n.seeking.hasUsers, n.seeking.preceded = n.meta.Member, !table.Empty(), n.meta.users
+	n.users.Changed = n.usersChanged
+	n.usersChanged()
+}
+
+// usersChanged keeps any later record from reaching the disk without the change.
+func (n *Node) usersChanged() {
+	s := &n.seeking
+	if table := n.Users(); table != s.preceded {
+		s.preceded = table
+		n.replica.Precede(table.Append(nil))
+	}
+	if s.follower != nil {
+		s.follower()
+	}
 }
 
 // seesMember reports whether any node of the island has ever heard from a host.
@@ -131,7 +153,7 @@ func (n *Node) UnchangedUsers() *users.Names { return n.users.Unchanged() }
 func (n *Node) UsersAsOf() time.Duration { return time.Duration(n.seeking.asOf.Load()) }
 
 // FollowUsers has the loop call changed as soon as Users or AwaitedUsers may differ, and so before it takes in any later data.
-func (n *Node) FollowUsers(changed func()) { n.users.Changed = changed }
+func (n *Node) FollowUsers(changed func()) { n.seeking.follower = changed }
 
 // EditUsers is users.Spreader.Edit.
 func (n *Node) EditUsers(now time.Duration, edits []users.Edit, done func(saved bool)) (int, error) {

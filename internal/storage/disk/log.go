@@ -31,6 +31,7 @@ const (
 	Orphans                   // a chunk of losers that joins have dropped
 	Joined                    // the first parcel that is not yet joined, and all that is held
 	Committed                 // the range of a tail batch earlier in this log, which is now shown
+	Precedent                 // a part of the small state that the meta file may lack
 )
 
 // The flags of a batch. They tell its format even if its log's header is lost.

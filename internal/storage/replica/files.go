@@ -19,6 +19,8 @@ type fileState struct {
 	sweep                  bool    // that copy's files are still there
 	probe                  bool    // see Probe
 	retry                  backoff // of the meta file
+	precedent              precedent
+	replayed               []byte // see Precedent
 }
 
 // Meta returns the latest blob given to SaveMeta or Found, or nil if there is
@@ -32,10 +34,12 @@ func (r *Replica) Meta() []byte {
 
 // SaveMeta saves a small blob soon, atomically. The latest wins.
 func (r *Replica) SaveMeta(meta []byte) {
-	if f := &r.files; !bytes.Equal(meta, f.meta) {
+	f := &r.files
+	if !bytes.Equal(meta, f.meta) {
 		f.meta = bytes.Clone(meta)
 		f.metaVersion++
 	}
+	f.precedent.version = min(f.precedent.version, f.metaVersion)
 }
 
 func (f *fileState) sawLog(number uint64, end int64) {
@@ -53,6 +57,9 @@ func (r *Replica) encodeMeta() []byte {
 func (r *Replica) stepFiles(now time.Duration) (next time.Duration) {
 	f, s := &r.files, &r.parcels
 	metaDue, unwritten := f.metaSaved != f.metaVersion, s.unwritten()
+	if f.lacksPrecedent() {
+		unwritten = -1
+	}
 	switch {
 	case r.lanes[FileLane].busy:
 	case now < f.retry.until:

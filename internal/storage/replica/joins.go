@@ -47,6 +47,9 @@ func (p *replay) readNote(e disk.Entry) error {
 		return in.Done()
 	case disk.Orphans:
 		return p.store.Reload(e.Data)
+	case disk.Precedent:
+		p.precedent = slices.Clone(e.Data)
+		return nil
 	case disk.Committed:
 		records := frontier.ReadRange(in)
 		if err := in.Done(); err != nil {

@@ -146,7 +146,7 @@ func (r *Replica) stepLog(now time.Duration) (next time.Duration) {
 		return never
 	}
 	due := min(l.syncAt, l.auditAt)
-	if l.file.writer == nil || r.loss.awaitsLog() || r.checkpoint.phase == wanted || r.notesDue() {
+	if l.file.writer == nil || r.loss.awaitsLog() || r.checkpoint.phase == wanted || r.notesDue() || r.files.precedentDue() {
 		due = now
 	}
 	if due = max(due, l.retry.until); now < due {
@@ -162,6 +162,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 	entries, noted := r.joinNotes()
 	rotate, reclaim, audit := r.checkpoint.phase == wanted, r.loss.awaitsLog(), now >= l.auditAt
 	newLog := rotate || reclaim || l.file.writer == nil
+	entries, preceded := r.files.notePrecedent(entries, newLog)
 	if newLog {
 		l.proposed = nil
 	}
@@ -206,6 +207,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 			return
 		}
 		noted()
+		preceded()
 		if count > 0 {
 			l.took, l.syncedAt = [3]time.Duration{now - began, l.took[0], l.took[1]}, now
 		}

@@ -130,7 +130,7 @@ func (r *Replica) openMeta(files map[disk.Kind][]uint64) (meta disk.MetaFile, lo
 func (r *Replica) adopt(p *replay, files map[disk.Kind][]uint64) {
 	r.tail, r.last, r.accepted, r.unmarked = p.tail, p.last, p.held, true
 	r.store.Store(p.store)
-	r.history = p.history
+	r.history, r.files.replayed = p.history, p.precedent
 	for _, number := range files[disk.History] {
 		if len(p.faults) > 0 { // if it is of no more use, an operator may still want it
 			p.bad = append(p.bad, disk.Name{Kind: disk.History, Number: number})

@@ -26,6 +26,7 @@ type replay struct {
 	history    historyState
 	pile       pile
 	parser     record.Parser
+	precedent  []byte
 
 	checkpoint      uint64 // 0 if none
 	checkpointBytes int64

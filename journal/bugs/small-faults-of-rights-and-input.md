@@ -1,0 +1,9 @@
+# Three small faults of rights and input (4.14)
+
+**Found by** a model-run tester of users and rights. Each has a case in `guards/`.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Over HTTP, `{"rpush": [null]}` pushed an empty item, and half a surrogate pair became U+FFFD | Go's decoder makes up a value | Every JSON body is checked in one place, so also a script's arguments and a stock's shares | `TestNoValueIsMadeUpForABadItem` |
+| A user with `%W~log` was refused `LTRIM` | Rights went by the ops inside a command, which read | Writes that answer only with a count need only the right to write, as in Redis | `TestAWriteThatShowsNoValueNeedsNoRightToRead` |
+| A password file with a byte-order mark locked apps out | The mark was part of the password | It is dropped, also from a secret | `TestAByteOrderMarkIsNoPartOfAPassword` |

@@ -14,14 +14,14 @@ import (
 // The lines decide only whose turn it is, and are in no log. A new host has them again after each client's next try.
 
 const (
-	// Once a later client has come for an item, those ahead may go first for firstPick, and have theirs kept for turnKept.
+	// Once a later client has come for an item, those ahead may go first for firstPick, and have theirs kept until the line has stood still for turnKept.
 	firstPick, turnKept = 100 * time.Millisecond, time.Second
 	maxLineBytes        = 16 << 20
 	bytesInLine         = 128 // beside the key
 )
 
 type lines struct {
-	byKey map[lineKey][]*inLine
+	byKey map[lineKey]*line
 	byID  map[uint64]*inLine
 	bytes int
 	last  int64 // the latest place
@@ -40,7 +40,21 @@ type inLine struct {
 	count          int64 // of the members that it takes at once
 	keys           []lineKey
 	until, triedAt time.Duration
-	passedAt       time.Duration // when a later client first came for a member that was there for this one, or 0
+}
+
+type line struct {
+	places  []linePlace
+	movedAt time.Duration // when its first client was last served
+}
+
+// A linePlace is a client in one of its lines.
+type linePlace struct {
+	*inLine
+	passedAt time.Duration // when a later client first came for a member of this key that was there for this one, or 0
+}
+
+func (l *line) find(w *inLine) (at int, has bool) {
+	return slices.BinarySearchFunc(l.places, w, func(p linePlace, w *inLine) int { return p.compare(w) })
 }
 
 func (a *inLine) compare(b *inLine) int {
@@ -66,45 +80,52 @@ func (s *sequencer) takeTurn(q *collection.Query, w *collection.Waiter, found *c
 	if len(found.Members) > 0 {
 		left = int64(s.draftOf(q.Keys[0], new(s.Latest(q.Keys[0]).Head())).Len())
 	}
-	if left = l.spare(s.now, key, own, left, w.Again); w.Looks {
-		left = 0
+	spare := l.spare(s.now, key, own, left, w.Again)
+	if w.Looks {
+		spare = 0
 	}
-	found.Count = min(int64(len(found.Members)), left)
+	found.Count = min(int64(len(found.Members)), spare)
 	if found.Members, l.unserved = found.Members[:found.Count], found.Count == 0; l.unserved {
 		return own.since
 	}
+	for _, key := range own.keys {
+		if line := l.byKey[key]; line.places[0].inLine == own {
+			line.movedAt = s.now
+		}
+	}
 	l.leave(w.ID)
-	return left - found.Count
+	return spare - found.Count
 }
 
 // spare is how many of a key's members are not kept for those ahead of own.
 // A newcomer may always have those, or workers with a backlog would keep each other in a queue.
 func (l *lines) spare(now time.Duration, key lineKey, own *inLine, members int64, hasWaited bool) int64 {
 	spare, mustWait, overdue := members, false, false
-	var ended []*inLine
-	for _, w := range l.byKey[key] {
-		if w == own || spare <= 0 && w.passedAt == 0 {
+	var ended []linePlace
+	line := l.byKey[key]
+	ownAt, _ := line.find(own)
+	for i := range ownAt {
+		if w := &line.places[i]; spare <= 0 && w.passedAt == 0 {
 			break
 		} else if now >= w.until {
-			ended = append(ended, w)
+			ended = append(ended, *w)
 		} else if spare <= 0 { // another command has taken what was there for it
 			w.passedAt = 0
 		} else {
 			w.passedAt, spare = cmp.Or(w.passedAt, now), spare-w.count
-			mustWait, overdue = mustWait || now < w.passedAt+firstPick, overdue || now >= max(w.passedAt, w.triedAt)+turnKept
+			mustWait, overdue = mustWait || now < w.passedAt+firstPick, overdue || now >= max(w.passedAt, w.triedAt, line.movedAt)+turnKept
 		}
 	}
 	if overdue { // its node may be gone with many clients. The others come back to their places with their next try
-		line := l.byKey[key]
-		ended, spare, mustWait = slices.Clone(line[:slices.Index(line, own)]), members, false
+		ended, spare, mustWait = slices.Clone(line.places[:ownAt]), members, false
+	}
+	if spare <= 0 {
+		line.places[ownAt].passedAt = 0
 	}
 	for _, w := range ended {
 		l.leave(w.id)
 	}
-	if spare <= 0 {
-		own.passedAt = 0
-		return 0
-	} else if mustWait && hasWaited {
+	if spare <= 0 || mustWait && hasWaited {
 		return 0
 	}
 	return spare
@@ -112,7 +133,7 @@ func (l *lines) spare(now time.Duration, key lineKey, own *inLine, members int64
 
 func (l *lines) join(now time.Duration, key lineKey, w *collection.Waiter, count int64) *inLine {
 	if l.byID == nil || l.bytes > maxLineBytes {
-		l.byKey, l.byID, l.bytes = map[lineKey][]*inLine{}, map[uint64]*inLine{}, 0
+		l.byKey, l.byID, l.bytes = map[lineKey]*line{}, map[uint64]*inLine{}, 0
 	}
 	own := l.byID[w.ID]
 	if own == nil || own.call != w.Call {
@@ -123,8 +144,12 @@ func (l *lines) join(now time.Duration, key lineKey, w *collection.Waiter, count
 	if own.until, own.triedAt = now+w.For, now; w.For == 0 {
 		own.until = math.MaxInt64
 	}
-	if at, has := slices.BinarySearchFunc(l.byKey[key], own, (*inLine).compare); !has {
-		l.byKey[key], own.keys = slices.Insert(l.byKey[key], at, own), append(own.keys, key)
+	if l.byKey[key] == nil {
+		l.byKey[key] = new(line)
+	}
+	line := l.byKey[key]
+	if at, has := line.find(own); !has {
+		line.places, own.keys = slices.Insert(line.places, at, linePlace{inLine: own}), append(own.keys, key)
 		l.bytes += bytesInLine + len(key.key)
 	}
 	return own
@@ -144,8 +169,9 @@ func (l *lines) leave(id uint64) {
 	}
 	delete(l.byID, id)
 	for _, key := range w.keys {
-		at, _ := slices.BinarySearchFunc(l.byKey[key], w, (*inLine).compare)
-		if l.byKey[key] = slices.Delete(l.byKey[key], at, at+1); len(l.byKey[key]) == 0 {
+		line := l.byKey[key]
+		at, _ := line.find(w)
+		if line.places = slices.Delete(line.places, at, at+1); len(line.places) == 0 {
 			delete(l.byKey, key)
 		}
 		l.bytes -= bytesInLine + len(key.key)

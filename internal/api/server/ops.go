@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 )
 
@@ -115,7 +116,7 @@ func incrOps(sign int64) func([]record.Op, [][]byte) ([]record.Op, string) {
 	}
 }
 
-const errReservedKey = "ERR keys that start with the bytes ff 00 fe a7 01 are reserved"
+const errReservedKey = "ERR " + phrase.ReservedKeys
 
 func checkKeys(ops []record.Op) (refusal string) {
 	for i := range ops {

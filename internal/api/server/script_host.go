@@ -10,7 +10,9 @@ import (
 
 	"atoll/internal/api/lua"
 	"atoll/internal/api/resp"
+	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/data/users"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
@@ -30,7 +32,8 @@ type scriptHost struct {
 	compiledBytes int
 	runs          uint64 // so that scripts which write nothing draw other numbers too
 	applying      bool
-	wrote         bool // the running script
+	wrote         bool   // the running script
+	undoing       string // the refusal that has ended it; see refusal.IsOwn
 }
 
 // A scriptClock stands still during a script. It is all that a script's commands ask of their node.
@@ -46,7 +49,13 @@ func (c *scriptClock) Times(time.Duration) (now, unix int64, guessed bool) {
 // NewScripts gives what one node runs scripts with while it is the host.
 func NewScripts() order.Scripts { return new(scriptHost).run }
 
-func (h *scriptHost) run(call order.ScriptCall, apply func([]record.Op) ([]record.Result, int)) (reply []byte, steps int) {
+func (h *scriptHost) run(call order.ScriptCall, apply func([]record.Op) ([]record.Result, int)) (reply []byte, steps int, undoing string) {
+	h.undoing = ""
+	reply, steps = h.evaluate(call, apply)
+	return reply, steps, h.undoing
+}
+
+func (h *scriptHost) evaluate(call order.ScriptCall, apply func([]record.Op) ([]record.Result, int)) (reply []byte, steps int) {
 	if h.conn == nil {
 		h.conn = &conn{server: &Server{backend: &h.clock}}
 		h.conn.authed = true
@@ -75,11 +84,16 @@ func (h *scriptHost) run(call order.ScriptCall, apply func([]record.Op) ([]recor
 	}
 	call.Keys = slices.SortedFunc(slices.Values(call.Keys), bytes.Compare)
 	call.ReadOnly = call.ReadOnly || script.ReadOnly
-	defer h.contain(&reply, &steps, call.Limit)
+	defer h.contain(&steps, call.Limit)
 	h.wrote, env.Wrote = false, func() bool { return h.wrote }
 	env.Command = func(args [][]byte, resp3 bool) ([]byte, int) {
 		h.conn.out = resp.Writer{Buf: h.conn.out.Buf[:0], RESP3: resp3}
 		steps := h.command(&call, args, apply)
+		if reply := h.conn.out.Buf; len(reply) > 0 && reply[0] == '-' {
+			if text := string(bytes.TrimSpace(reply[1:])); refusal.IsOwn(text) || onlyRedisRuns(args[0]) { // not even pcall catches it
+				h.undoing, h.conn.out.Buf = text, nil
+			}
+		}
 		return h.conn.out.Buf, commandSteps + rightsSteps*len(args) + steps
 	}
 	// Whether a script overruns should not depend on whether this host has met it before.
@@ -91,12 +105,12 @@ const errScriptBug = "ERR the script has met a bug in Atoll: "
 
 // contain makes an error of a panic, or one script that an app retries could end every host in turn.
 // One in the sequencer leaves its state unknown, and goes on.
-func (h *scriptHost) contain(reply *[]byte, steps *int, limit int) {
+func (h *scriptHost) contain(steps *int, limit int) {
 	if h.applying {
 		return
 	}
 	if r := recover(); r != nil {
-		*reply, *steps = errorReply(fmt.Sprint(errScriptBug, r)), limit
+		h.undoing, *steps = fmt.Sprint(errScriptBug, r), limit
 	}
 }
 
@@ -173,7 +187,7 @@ func (h *scriptHost) prepare(tx *transaction, script *order.ScriptCall, args [][
 	for i := range tx.ops {
 		key := record.Owner(tx.ops[i].Key)
 		if _, declared := slices.BinarySearchFunc(script.Keys, key, bytes.Compare); !declared {
-			return "ERR a script may use only the keys in KEYS, and '" + excerpt(key) + "' is not one"
+			return "ERR " + phrase.OnlyItsKeys + ", and '" + excerpt(key) + "' is not one"
 		}
 	}
 	if slices.ContainsFunc(args, func(arg []byte) bool { return len(arg) > clientLimits.ArgBytes }) {
@@ -190,6 +204,16 @@ func (cmd *command) runsInScripts() bool {
 		return cmd.name == "time" || cmd.name == "ping" || cmd.name == "echo" || cmd.name == "select"
 	}
 	return (cmd.kind == read || cmd.ops != nil) && cmd.query == nil && cmd.history == nil && cmd.reply != scriptReply && cmd.name != "lcs" && !strings.HasPrefix(cmd.name, "atoll.")
+}
+
+// redisOnlyInScripts are the other commands that Redis lets a script call.
+var redisOnlyInScripts = strings.Fields(`bitcount bitfield bitfield_ro bitop bitpos cluster command dbsize dump flushall flushdb getbit info keys lastsave lcs memory migrate move object
+	pfadd pfcount pfmerge publish pubsub randomkey restore scan setbit slowlog sort sort_ro spublish swapdb wait waitaof`)
+
+// onlyRedisRuns reports whether a script may call a command in Redis, and not here.
+func onlyRedisRuns(name []byte) bool {
+	cmd := find(name)
+	return (cmd == nil || !cmd.runsInScripts()) && (named(name, redisOnlyInScripts...) || refusedByDesign(name) != "")
 }
 
 // scriptable lists the names of those.

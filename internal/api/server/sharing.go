@@ -54,7 +54,7 @@ func (c *conn) keysHold(ops []record.Op) (old int, alone bool) {
 		}
 		// A query may use up a request's limits. A SET of a stock must share no outcome, which would pass for its OK.
 		// The host may refuse a closed client's transfer, to spare another node's write.
-		alone = alone || op.Kind >= record.Select || op.Several && c.hungUp || op.Kind == record.Copy && own.HasCollections() ||
+		alone = alone || op.Kind >= record.Select || op.Joint || op.Several && c.hungUp || op.Kind == record.Copy && own.HasCollections() ||
 			len(c.queue) > 1 && (op.Several && op.Kind.MovesStock() || (op.Several || order.Blind(*op)) && c.mayBeStock(own, op.Key))
 		c.noteComing(own, op, size)
 	}

@@ -9,6 +9,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
@@ -87,7 +88,9 @@ func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refu
 			ops = append(ops, record.Op{Kind: record.Read, Key: key, WantOld: !cmd.counts})
 		}
 	}
-	q.end = q.first + len(ops)
+	if q.end = q.first + len(ops); q.spoils() {
+		return q.refusal
+	}
 	keyBytes := tx.keyBytes
 	for i := range ops {
 		keyBytes += len(ops[i].Key)
@@ -105,6 +108,17 @@ func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refu
 		tx.writes, tx.adds = tx.writes || cmd.kind == write && len(ops) > 0, tx.adds || cmd.adds && len(ops) > 0
 	}
 	return refusal
+}
+
+// spoils reports whether a command's refusal keeps the others from running too.
+func (q *queued) spoils() bool { return refusal.IsOwn(q.refusal) }
+
+// markJoint has the host undo all of a transaction if one of these ops meets such a refusal. Like fromUnix, it comes after an ID's digest.
+func markJoint(ops []record.Op) {
+	for i := range ops {
+		op := &ops[i]
+		op.Joint = op.Kind == record.Append || op.Kind == record.SetRange || op.Kind == record.OnStream || op.Kind == record.Select
+	}
 }
 
 // countKeys counts those that tx and some more ops name.

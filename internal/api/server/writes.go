@@ -72,6 +72,8 @@ func (c *conn) start(k *call) bool {
 		if k.refusal = c.bindScripts(k, ops); k.refusal == "" {
 			if c.fromUnix(ops); c.beginPop(k) {
 				c.joinLine(ops)
+			} else if k.isTransaction() {
+				markJoint(ops)
 			}
 			k.user = c.user
 			c.board(k, ops)

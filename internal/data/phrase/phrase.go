@@ -31,6 +31,8 @@ const (
 	LostPlace      = "this ID does not say which entries you have had"
 	NothingWritten = "takes a command that writes"
 	HoldsPublish   = "cannot hold a PUBLISH" // only from release 0.4.0
+	OnlyItsKeys    = "a script may use only the keys in KEYS"
+	ReservedKeys   = "keys that start with the bytes ff 00 fe a7 01 are reserved"
 	TooManyClients = "max number of clients"
 	NeedlessAuth   = "AUTH <password>" // the node has no password
 )

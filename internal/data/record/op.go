@@ -118,6 +118,7 @@ type Op struct {
 	Cond       Cond
 	WantOld    bool
 	Several    bool               // its command writes other keys too
+	Joint      bool               // it is in a transaction, which is undone if it meets a refusal that Redis would not give
 	Shared     bool               // in a request's first Op: the request has several commands
 	Pace       Pace               // of the request, if this is its first Op. It travels only to a keeper
 	Waited     uint16             // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
@@ -214,7 +215,8 @@ const (
 	opSpares        = 1 << 19
 	opShared        = 1 << 20
 	opShowsRows     = 1 << 21
-	opUnknown       = 1 << 22
+	opJoint         = 1 << 22
+	opUnknown       = 1 << 23
 )
 
 func (op *Op) hasValue() bool {
@@ -238,6 +240,9 @@ func (op Op) Append(b []byte) []byte {
 	}
 	if op.Several {
 		head |= opSeveral
+	}
+	if op.Joint {
+		head |= opJoint
 	}
 	if op.Shared {
 		head |= opShared
@@ -299,7 +304,7 @@ func ReadOp(r *wire.Reader) (op Op) {
 func (op *Op) Read(r *wire.Reader) {
 	head := r.Uint()
 	op.Kind, op.Cond = Kind(head>>opKindShift&15|head>>opHighKindShift&15<<4), Cond(head>>opCondShift&7)
-	op.WantOld, op.Several = head&opWantsOld != 0, head&opSeveral != 0
+	op.WantOld, op.Several, op.Joint = head&opWantsOld != 0, head&opSeveral != 0, head&opJoint != 0
 	op.Pace, op.Shared = Pace(head>>opPaceShift&3), head&opShared != 0
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)

@@ -10,8 +10,9 @@ import (
 // A host runs a script in the middle of its request, and logs what the script's commands do, as for a transaction.
 
 // Scripts runs one, given the Value and Match of its op, and has apply run each command's ops. That gives their
-// results and cost, or no results to end the script. The reply is nil then, or if the script would take more steps than the limit.
-type Scripts func(call ScriptCall, apply func([]record.Op) (_ []record.Result, steps int)) (reply []byte, steps int)
+// results and cost, or no results to end the script. The reply is nil then, or if the script would take more steps than the limit,
+// or has met a refusal that undoes it.
+type Scripts func(call ScriptCall, apply func([]record.Op) (_ []record.Result, steps int)) (reply []byte, steps int, refusal string)
 
 // A ScriptCall is one run of a script.
 type ScriptCall struct {
@@ -52,7 +53,7 @@ func (s *sequencer) script(given *step) record.Result {
 
 	result, ofOps := record.Result{Status: record.Skipped}, 0
 	s.work.inScript = true
-	reply, steps := s.Scripts(call, func(ops []record.Op) ([]record.Result, int) {
+	reply, steps, refusal := s.Scripts(call, func(ops []record.Op) ([]record.Result, int) {
 		told, entries := s.told, s.builder.Next().Seq
 		s.work.looked, s.work.leftInScript = 0, MaxScriptSteps-billed-ofOps
 		results := s.runInScript(st, declared, ops)
@@ -67,7 +68,9 @@ func (s *sequencer) script(given *step) record.Result {
 		return results, cost
 	})
 	s.work.inRequest += max(steps, ofOps) // its last command may have gone past the limit
-	if s.work.inScript, result.Old = false, reply; reply == nil && !s.stopped() {
+	if s.work.inScript, result.Old = false, reply; refusal != "" && !s.stopped() {
+		s.undoFor(refusal)
+	} else if reply == nil && !s.stopped() {
 		s.veto = ifOverrun
 	}
 	return result

@@ -58,6 +58,7 @@ type sequencer struct {
 	lastUntil   int                 // its steps before this one are put before no other write; see require
 	told        int                 // see MaxToldBytes
 	veto        record.Status       // Applied, unless one of its steps vetoes it
+	ownRefusal  string              // the words of that; see undoFor
 	awaited     []byte              // see await
 	sawPart     [][]byte            // the keys that it, or its app, may have read without all their rows. It removes none of those unless it is whole
 	readTies    frontier.Frontier   // see noteTies
@@ -169,7 +170,7 @@ func (s *sequencer) postponed() bool { return s.veto == busy || s.veto == unfetc
 
 // answer runs or refuses a request, unless it is put off or postponed.
 func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
-	if s.veto, s.awaited = record.Applied, nil; s.logAhead(ticket, seq) {
+	if s.veto, s.awaited, s.ownRefusal = record.Applied, nil, ""; s.logAhead(ticket, seq) {
 		return false
 	}
 	end := refused
@@ -203,7 +204,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	case full, s.veto == record.NoRoom:
 		s.refuse(steps, ticket, seq, record.Result{Status: record.NoRoom, Old: []byte(s.NoRoom)})
 	case s.veto != record.Applied:
-		s.refuse(steps, ticket, seq, record.Result{Status: s.veto})
+		s.refuse(steps, ticket, seq, record.Result{Status: s.veto, Old: []byte(s.ownRefusal)})
 	case unprotected:
 		s.refuse(steps, ticket, seq, manyDoubts)
 	case tellsTorn:
@@ -281,6 +282,8 @@ func (s *sequencer) tell(st *step) {
 	result := s.runStep(st)
 	if s.vetoes(st, result.Status) {
 		s.veto = result.Status
+	} else if st.op.Joint && s.veto == record.Applied {
+		s.undoIfRefused(&st.op, result)
 	}
 	if s.results, s.told = append(s.results, result), s.told+len(result.Old); st.op.Kind == record.AddFloat {
 		s.told += 5 * len(result.Old) // so a request has 17 of the longest sums at most. Their digits take 0.2 ms each to find

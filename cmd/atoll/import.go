@@ -68,7 +68,7 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, read func(sour
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the file, and write nothing; needs no node")
 	// Leaves room on a link for traffic that is not the mesh's; that gain was not measured. Off, since the mesh paces a load
 	// itself. Give it where other programs share a thin link. See journal/decisions/credit.md.
-	rate := cmd.Flags().Uint("rate", 0, "write at most this many `keys` a second (default: the pace of the slowest site)")
+	rate := cmd.Flags().Uint("rate", 0, "write at most this many `values` or members a second (default: the pace of the slowest site)")
 	clock := addClockFlag(cmd)
 	var spool *bulk.Spool
 	clientCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
@@ -89,7 +89,7 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, read func(sour
 		if err != nil && (strings.Contains(err.Error(), phrase.NoKeeper) || done.Keys+done.Kept == 0 && refused) {
 			err = advise(err, `If every keeper's disk is lost for good, see "atoll recover --help".`)
 		}
-		if errors.Is(err, bulk.ErrClocksDiffer) {
+		if errors.Is(err, bulk.ErrClocksDiffer) || errors.Is(err, bulk.ErrOwnMesh) {
 			return advise(err, "No key was written.")
 		} else if errors.Is(err, client.ErrForbidden) {
 			return advise(err, "The job may be done in part. Run the command again as a user with that right.")
@@ -123,7 +123,7 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, read func(sour
 		} else if spool.Users() > 1 {
 			kept += fmt.Sprintf(" Left out %s: give --users to restore them.", console.Count(spool.Users(), "user"))
 		}
-		return cmp.Or(printLine(cmd, "Wrote %s.%s", describeCounts(done.Counts), kept), skippedError(spool, "lacks"))
+		return cmp.Or(printLine(cmd, "Wrote %s.%s", describeCounts(done.Counts), kept), spool.Err())
 	})
 	write := cmd.RunE
 	cmd.Args = cobra.ExactArgs(1)
@@ -133,21 +133,13 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, read func(sour
 			return err
 		}
 		defer spool.Close()
-		if err := skippedError(spool, "would lack"); *dryRun && err != nil {
+		if err := spool.Err(); *dryRun && err != nil {
 			return advise(err, fmt.Sprintf("The rest is good: %s. Nothing was written.", describeCounts(spool.Counts)))
 		} else if *dryRun {
 			return printLine(cmd, "The %s is good: %s. Nothing was written.", spool.Source(), describeCounts(spool.Counts))
 		}
 		return write(cmd, args)
 	}
-}
-
-// skippedError fails a job that is not whole, so that no script goes on to retire the old server.
-func skippedError(spool *bulk.Spool, lacks string) error {
-	if spool.Skipped() == 0 {
-		return nil
-	}
-	return fmt.Errorf("the copy %s %s, named above", lacks, console.Count(spool.Skipped(), "key"))
 }
 
 func describeCounts(n bulk.Counts) string {
@@ -197,15 +189,15 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE|redis://HOST:PORT",
 		Short: "Save the keys and values of a CSV or JSON Lines file, or of a running Redis",
 		Long: `Checks every row of a file, and then saves them. A bad row is named, and nothing
-is written. - is standard input.
+is written. - is standard input. Each key replaces the whole of a present one.
+If the copy is not whole and true, the command says why and exits with 1.
 
 A CSV file needs a header with the columns "key" and "value", and may be as a
 spreadsheet saved it. JSON Lines has {"key": …, "value": …} on each line.
 
 redis://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE] copies the keys of a running Redis
-or Valkey with their deadlines. If it must skip some, it names them, copies the rest
-and exits with 1. rediss:// uses TLS, and valkey:// and valkeys:// mean the same.
-The password may be in REDISCLI_AUTH instead.`,
+or Valkey with their deadlines. rediss:// uses TLS, and valkey:// and valkeys:// mean
+the same. The password may be in REDISCLI_AUTH instead.`,
 		Example: "  atoll import stock.jsonl\n  atoll import wards.csv --key-column Ward --value-column Beds --add-prefix beds:\n  atoll import redis://192.0.2.9:6379",
 	}
 	var opts sheet.Options

@@ -34,7 +34,7 @@ func TestAnImportCopiesAValkey(t *testing.T) {
 	}
 	compare := func(wrote string) {
 		out, err := run("redis://mover:s%40cret@" + source)
-		for _, want := range []string{wrote, "Skipped 4 keys", "atoll: the copy lacks 4 keys", `large value"`, `large member"`, `large entry"`, `large key`, "in 1 of the hashes"} {
+		for _, want := range []string{wrote, "Skipped 4 keys", "atoll: the copy lacks 4 keys", `large value"`, `large member"`, `large entry"`, `large key`, `aging" differs`} {
 			if err == nil || !strings.Contains(out, want) {
 				t.Fatalf("the import ended with %v, and lacks %q: %s", err, want, out)
 			}
@@ -99,7 +99,7 @@ func TestADryRunNamesTheKeysThatAnImportSkips(t *testing.T) {
 		expect(t, fmt.Sprint(key, " to live for a millennium, not ", ttl), ttl > millennium-3600 && (ttl < millennium+3600 || key == "e"), true)
 	}
 
-	wide := append(words("XADD ~wide *", p), strings.Fields(strings.Repeat("f v ", 510))...)
+	wide := append(words("XADD ~wide *", p), strings.Fields(strings.Repeat("f v ", 8000))...)
 	valkey.pipeline(append(sentences("XADD ~late 5-1 f v; XADD ~late 99999999999999-1 f v", p), wide, []string{"XADD", p + "large", "*", "f", strings.Repeat("x", 61<<10)},
 		[]string{"XGROUP", "CREATE", p + "group", strings.Repeat("g", 2000), "0", "MKSTREAM"})...)
 	for _, flags := range [][]string{{"--dry-run"}, nil} {

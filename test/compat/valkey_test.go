@@ -13,11 +13,11 @@ import (
 )
 
 // startValkey runs a server for one test, with the notifications that Atoll has on.
-func startValkey(t *testing.T) (addr string) {
+func startValkey(t *testing.T, flags ...string) (addr string) {
 	program := installed(t, "valkey-server")
 	addr = meshtest.FreeAddr(t)
-	cmd := command(t, program, "--bind", "127.0.0.1", "--port", portOf(addr), "--dir", t.TempDir(),
-		"--save", "", "--databases", "1", "--hz", "500", "--notify-keyspace-events", "K$gxhsztl")
+	cmd := command(t, program, append([]string{"--bind", "127.0.0.1", "--port", portOf(addr), "--dir", t.TempDir(),
+		"--save", "", "--databases", "1", "--hz", "500", "--notify-keyspace-events", "K$gxhsztl"}, flags...)...)
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // killed as the test ends
 	meshtest.Await(t, "Valkey to listen", func() bool {

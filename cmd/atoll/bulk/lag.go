@@ -71,7 +71,7 @@ func (right Clock) shift(early time.Duration) (time.Duration, error) {
 
 // allowForLag moves the deadlines by as much as the file's mesh clock was slower than this one is. now is this one.
 func (s *Spool) allowForLag(ctx context.Context, c *client.Client, now time.Time, right Clock) error {
-	if s.redis != nil { // its deadlines were times to live, and this machine's clock has timed them since
+	if s.fromServer { // its deadlines were times to live, and this machine's clock has timed them since
 		s.delay = time.Until(now)
 		return nil
 	}

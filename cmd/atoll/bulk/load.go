@@ -48,11 +48,15 @@ type Loaded struct {
 	Unsure          int64 // of those and the skipped conflicts, how many an uncertain attempt may have written
 	done            int
 	changed, spared []backup.Record // one of each collection in a batch, which the counts leave out
+	stocks          []backup.Record // values that have met one
 }
 
 // Load writes a spool to the mesh. After an error, records that it does not
 // count may have been written too.
 func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (total Loaded, err error) {
+	if err = s.refuseOwnMesh(ctx, c); err != nil {
+		return total, err
+	}
 	window := newWindow()
 	var now time.Time
 	if s.timed {
@@ -63,15 +67,6 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 			return total, err
 		}
 	}
-	var keptLists map[string]bool
-	if s.redis != nil && opts.Existing != Keep {
-		err = s.clearCollections(ctx, c)
-	} else if s.redis != nil {
-		keptLists, err = s.presentLists(ctx, c)
-	}
-	if total.Kept = int64(len(keptLists)); err != nil {
-		return total, err
-	}
 	shortened := new(shortening)
 	if s.timed && s.collected && opts.Existing == Archive {
 		if shortened, err = s.shortening(now); err != nil {
@@ -79,12 +74,13 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		}
 	}
 	var groups rewound
-	if s.collected && opts.Existing == Keep {
+	if s.collected && opts.Existing == Keep && s.shapes == nil {
 		if groups, err = s.rewoundGroups(ctx, c); err != nil {
 			return total, err
 		}
 	}
-	write := func(ctx context.Context, batch []backup.Record) (Loaded, error) {
+	write := func(ctx context.Context, b batch) (Loaded, error) {
+		batch := b.records
 		defer func(start time.Time) { window.leave(sizeOf(batch...), time.Since(start)) }(time.Now())
 		switch {
 		case batch[0].Conflict != nil:
@@ -96,7 +92,13 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		case opts.Existing == Archive:
 			return replace(ctx, c, batch)
 		case opts.Existing == Discard:
-			return overwrite(ctx, c, "MSET", batch)
+			loaded, err := overwrite(ctx, c, "MSET", batch)
+			if err == nil && s.shapes != nil {
+				var unequal int64
+				unequal, err = s.checkStocks(ctx, c, loaded.stocks)
+				loaded.Kept -= unequal
+			}
+			return loaded, err
 		}
 		return addMissing(ctx, c, batch)
 	}
@@ -112,26 +114,28 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		opts.Progress(l.done)
 		return nil
 	}
+	isLive := func(r backup.Record) bool {
+		if !hasPassed(r.ExpiresAt, now) {
+			return !groups.has(r) && !s.destroyed.has(r)
+		} else if expired.note(r) {
+			total.Expired++
+		}
+		return false
+	}
 	// Values go first: a conflict of a key that was never written marks it as deleted.
-	for kind, some := range []bool{plainValues: true, timedValues: s.timed, stocks: s.stocked, members: s.collected, conflicts: s.Conflicts > 0} {
+	blended := s.collected && (s.shapes == nil || opts.Existing != Discard)
+	for kind, some := range []bool{plainValues: true, timedValues: s.timed, stocks: s.stocked, members: blended, conflicts: s.Conflicts > 0} {
 		if some && err == nil {
-			wanted := func(r backup.Record) bool {
-				if kindOf(r) == kind && hasPassed(r.ExpiresAt, now) {
-					if expired.note(r) {
-						total.Expired++
-					}
-					return false
-				}
-				return kindOf(r) == kind && !groups.has(r) && !s.destroyed.has(r) && !keptLists[r.Key]
-			}
-			err = inOrder(ctx, loadsInFlight, s.batches(wanted, mostOf[kind], opts.PerSecond, window), write, count)
+			wanted := func(r backup.Record) bool { return kindOf(r) == kind && !s.takesWhole(r, opts.Existing) && isLive(r) }
+			err = inOrder(ctx, loadsInFlight, s.batches(wanted, anywhere, mostOf[kind], opts.PerSecond, window), write, count)
 		}
 	}
 	if err == nil { // or else any of them may be unfinished
 		total.Keys, total.Kept = total.Keys+int64(len(changed)), total.Kept+int64(len(met)-len(changed))
 	}
-	if err == nil && s.redis != nil {
-		err = s.redis.copyStreams(ctx, c, opts, &total)
+	if err == nil && len(s.shapes) > 0 {
+		whole := &importer{Spool: s, c: c, opts: opts, window: window, count: count}
+		err = whole.run(ctx, func(r backup.Record) bool { return s.takesWhole(r, opts.Existing) && isLive(r) })
 	}
 	return total, err
 }
@@ -163,61 +167,6 @@ func kindOf(r backup.Record) int {
 		return plainValues
 	}
 	return timedValues
-}
-
-// batches cuts some of the spool's records into batches.
-func (s *Spool) batches(wanted func(backup.Record) bool, most, perSecond int, window *window) func(context.Context, func([]backup.Record) error) error {
-	return func(ctx context.Context, submit func([]backup.Record) error) error {
-		var batch []backup.Record
-		var size int
-		var last backup.Record
-		var follows bool // the batch goes on with a stream
-		due := time.Now()
-		if perSecond > 0 {
-			most = min(most, max(1, perSecond/10))
-		}
-		flush := func() error {
-			if len(batch) == 0 {
-				return nil
-			}
-			if perSecond > 0 { // time lost to a stall is not made up in a burst
-				time.Sleep(time.Until(due))
-				due = time.Now().Add(time.Duration(len(batch)) * time.Second / time.Duration(perSecond))
-			}
-			if err := window.enter(ctx, size, follows); err != nil {
-				return err
-			}
-			full := batch
-			batch, size = make([]backup.Record, 0, len(full)), 0
-			return submit(full)
-		}
-		err := s.read(func(r backup.Record) error {
-			if !wanted(r) {
-				return nil
-			}
-			if len(batch) == 0 {
-				follows = ofStream(r) && r.Key == last.Key
-			}
-			if batch, size, last = append(batch, r), size+sizeOf(r), r; len(batch) < most && size < window.batchBytes(follows) {
-				return nil
-			}
-			return flush()
-		})
-		if err != nil {
-			return err
-		}
-		return flush()
-	}
-}
-
-// sizeOf is about what records take on a link.
-func sizeOf(records ...backup.Record) (size int) {
-	for _, r := range records {
-		if size += 16 + len(r.Key) + len(r.Member.Name) + len(r.Value); r.Conflict != nil {
-			size += len(r.Conflict.Version) + len(r.Conflict.Value)
-		}
-	}
-	return size
 }
 
 // timedCommands stand in for those that take no deadlines.
@@ -255,15 +204,16 @@ func tooMuch(err error) bool {
 
 // overwrite leaves stocks alone. An export has their totals, which must not stop its import.
 func overwrite(ctx context.Context, c *client.Client, command string, batch []backup.Record) (Loaded, error) {
-	var kept int64
+	var stocks []backup.Record
 	err := inParts(batch, func(part []backup.Record) error {
 		_, err := c.Do(ctx, withPairs(command, part)...)
 		if len(part) == 1 && errors.Is(err, client.ErrWrongType) {
-			kept, err = kept+1, nil
+			stocks, err = append(stocks, part[0]), nil
 		}
 		return err
 	})
-	return Loaded{Counts: Counts{Keys: int64(len(batch)) - kept}, Kept: kept, done: len(batch)}, err
+	kept := int64(len(stocks))
+	return Loaded{Counts: Counts{Keys: int64(len(batch)) - kept}, Kept: kept, done: len(batch), stocks: stocks}, err
 }
 
 // presentSizes gives the size of each key's value in the mesh, or -1 if it has none.

@@ -22,13 +22,7 @@ func isUnknownSyntax(err error) bool {
 // addMembers treats each member as the policy does a key. A key of another type is kept or replaced whole.
 // The guarded keys keep a deadline that is later than the file's.
 func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, existing Policy, guarded []string) (Loaded, error) {
-	var parts [][]backup.Record // one for each key
-	for i, r := range batch {
-		if i == 0 || r.Key != batch[i-1].Key || r.Member.Type != batch[i-1].Member.Type {
-			parts = append(parts, nil)
-		}
-		parts[len(parts)-1] = append(parts[len(parts)-1], r)
-	}
+	parts := byKey(batch)
 	commands, modes := make([][]any, len(parts)), make([]string, len(parts))
 	for i, part := range parts {
 		if modes[i] = loadModes[existing]; slices.Contains(guarded, part[0].Key) {

@@ -3,6 +3,7 @@ package bulk_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -11,7 +12,7 @@ import (
 
 	"atoll/client"
 	"atoll/cmd/atoll/bulk"
-	"atoll/internal/api/sheet"
+	"atoll/cmd/atoll/bulk/backup"
 	"atoll/test/drill/meshtest"
 )
 
@@ -222,16 +223,19 @@ func restoreOverALiveGroup(t *testing.T, existing bulk.Policy, beforeExport stri
 	r.do("old", "XGROUP CREATE @ g 0")
 	r.do("old", "XREADGROUP GROUP g c NOACK STREAMS @ >")
 	r.do("old", beforeExport)
-	var file bytes.Buffer
-	_, err := bulk.Export(t.Context(), r.client, r.prefix, "", sheet.NewWriter(&file, sheet.JSONL), func(int) {})
+	r.backUp()
+	var renamed bytes.Buffer // as for a new mesh
+	w, err := backup.NewWriter(&renamed, 0)
 	meshtest.Must(t, err)
-	spool, err := bulk.SpoolSheet(&file, sheet.Options{KeyColumn: "key", ValueColumn: "value", Note: func(string) {}}, r.prefix)
-	meshtest.Must(t, err)
-	defer spool.Close()
-	r.do(r.prefix+"old", "XGROUP CREATE @ g 0 MKSTREAM")
-	_, err = spool.Load(t.Context(), r.client, bulk.LoadOptions{Existing: existing, Progress: func(int) {}})
-	if got := r.do(r.prefix+"old", "XREADGROUP GROUP g c STREAMS @ >"); err != nil || got == nil {
-		t.Errorf("the group gave %v, %v", got, err)
+	meshtest.Must(t, errors.Join(backup.Read(&r.file, func(saved backup.Record) error {
+		saved.Key = r.prefix + "new"
+		return w.Write(saved)
+	}), w.Close()))
+	r.file = renamed
+	r.do("new", "XGROUP CREATE @ g 0 MKSTREAM")
+	r.restore(existing)
+	if r.do("new", "XREADGROUP GROUP g c STREAMS @ >") == nil {
+		t.Error("the group gave nothing")
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"regexp"
 	"strings"
@@ -31,7 +32,11 @@ type Spool struct {
 	graphs    graphs
 	destroyed destroyed
 	file      *os.File
-	redis     *redisSource // nil for a file
+
+	*Shortfall
+	shapes     shapes  // nil for a backup
+	fromServer bool    // and not from a file
+	mesh       *uint32 // of that server, if it is a node of Atoll
 }
 
 // scratchFile has no name, so it goes with the process.
@@ -51,7 +56,7 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, met := &Spool{file: file, graphs: graphs{}, destroyed: destroyed{}}, collections{}
+	s, met := &Spool{file: file, Shortfall: new(Shortfall), graphs: graphs{}, destroyed: destroyed{}}, collections{}
 	w, err := backup.NewWriter(file, 0)
 	if err == nil {
 		err = fill(func(r backup.Record) error {
@@ -85,15 +90,23 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 // Close frees the spool's space.
 func (s *Spool) Close() error { return s.file.Close() }
 
-func (s *Spool) read(each func(backup.Record) error) error {
-	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
-		return err
+// Source says what the spool was read from.
+func (s *Spool) Source() string {
+	if s.fromServer {
+		return "server's data"
 	}
-	return backup.Read(s.file, s.graphs.weave(func(r backup.Record) error {
+	return "file"
+}
+
+// fromStart reads a file without moving others that do.
+func fromStart(file *os.File) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }
+
+func (s *Spool) read(each func(backup.Record) error) error {
+	return backup.Read(fromStart(s.file), s.graphs.weave(func(r backup.Record) error {
 		if !r.ExpiresAt.IsZero() {
 			r.ExpiresAt = r.ExpiresAt.Add(s.delay)
 		}
-		return each(r)
+		return each(s.shapes.place(r))
 	}))
 }
 
@@ -114,7 +127,7 @@ const mostBadRowsNamed = 10
 // SpoolSheet checks a CSV or JSON Lines file, and puts prefix before each key.
 // If any row is bad, the error names the first few.
 func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, error) {
-	return newSpool(func(add func(backup.Record) error) error {
+	return spoolImport(&Shortfall{note: opts.Note}, func(add func(backup.Record) error) error {
 		seen := sightings{}
 		var bad int
 		var empty, padded, formatted oddRows
@@ -196,10 +209,8 @@ func (s sightings) judge(row *sheet.Row) (repeat bool) {
 	}
 	switch first, seen := s[key]; {
 	case row.Problem != "":
-	case len(row.Key) > record.MaxKeyBytes:
-		row.Problem = "the " + record.ErrKeyTooLong.Error()
-	case record.TopicOf([]byte(row.Key)) != record.NoTopic:
-		row.Problem = "the key starts with bytes that are reserved"
+	case keyProblem(row.Key) != "":
+		row.Problem = keyProblem(row.Key)
 	case len(row.Value) > record.MaxValueBytes:
 		row.Problem = "the " + record.ErrValueTooLong.Error()
 	case !seen:
@@ -210,4 +221,13 @@ func (s sightings) judge(row *sheet.Row) (repeat bool) {
 		return true
 	}
 	return false
+}
+
+func keyProblem(key string) string {
+	if len(key) > record.MaxKeyBytes {
+		return "the " + record.ErrKeyTooLong.Error()
+	} else if record.TopicOf([]byte(key)) != record.NoTopic {
+		return "the key starts with bytes that are reserved"
+	}
+	return ""
 }

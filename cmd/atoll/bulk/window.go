@@ -60,15 +60,18 @@ func (w *window) take(bytes int, alone bool) bool {
 	return true
 }
 
-// leave ends a batch. Each moves the window by its own share, so a whole round doubles or halves it.
+// leave ends a batch, which took 0 if it was not sent. Each moves the window by its own share, so a whole round doubles or halves it.
 func (w *window) leave(bytes int, took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.inUse -= bytes; w.quickest == 0 || took < w.quickest {
+	w.inUse -= bytes
+	switch queued := took - w.quickest; {
+	case took == 0:
+	case w.quickest == 0 || queued < 0:
 		w.quickest = took
-	} else if queued := took - w.quickest; queued < growWithin {
+	case queued < growWithin:
 		w.size = min(w.size+min(bytes, w.size/inFlight), mostWindow)
-	} else if queued > shrinkAfter {
+	case queued > shrinkAfter:
 		w.size = max(w.size-bytes/2, leastWindow)
 	}
 	select {

@@ -37,12 +37,15 @@ func collectionType(name []byte) (t record.Type, refusal string) {
 	return t, refusal
 }
 
-var loaders = map[string]func(key, value []byte) record.Op{"fill": fillOp, "replace": record.ReplaceOp, "replacegt": record.ReplaceOp, "set": setOp}
+var loaders = map[string]func(key, value []byte) record.Op{"fill": fillOp, "replace": record.ReplaceOp, "replacegt": record.ReplaceOp, "set": setOp,
+	"drop": func(key, _ []byte) record.Op { return record.Op{Kind: record.Del, Key: key} }}
 
-// loadOps reads: key type FILL|REPLACE|REPLACEGT|SET deadline member value... The deadline is a time of ATOLL.CLOCK, or 0 for none.
-// FILL gives it only to a key that had no value, and REPLACEGT also to one whose own is sooner. IF=version may come last; see loadOverOps.
+// loadOps reads: key type FILL|REPLACE|REPLACEGT|SET|DROP deadline member value... The deadline is a time of ATOLL.CLOCK, or 0 for none.
+// FILL gives it only to a key that had no value, and REPLACEGT also to one whose own is sooner. WHOLE or IF=version may come last; see loadWholeOps and loadOverOps.
 func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	if len(args)%2 == 0 {
+	if len(args)%2 == 0 && named(args[len(args)-1], "whole") {
+		return loadWholeOps(ops, args[:len(args)-1])
+	} else if len(args)%2 == 0 {
 		version, given := bytes.CutPrefix(args[len(args)-1], []byte("IF="))
 		if !given {
 			return nil, errSyntax
@@ -51,7 +54,7 @@ func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	}
 	t, bad := collectionType(args[2])
 	load := loaders[strings.ToLower(string(args[3]))]
-	if load == nil {
+	if load == nil || t == record.TypeStream && named(args[3], "drop") { // its rows depend on each other
 		return nil, errSyntax
 	}
 	first := len(ops)
@@ -93,21 +96,37 @@ func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	return append(ops, retime), refusal
 }
 
+// loadWholeOps makes the members a key's whole value, in one write. With FILL it does nothing if the key has any.
+func loadWholeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	if named(args[3], "set") {
+		return loadOps(append(ops, record.Op{Kind: record.Del, Key: args[1]}), args)
+	} else if named(args[3], "fill") {
+		return loadIf(ops, args, record.Op{Kind: record.Require, Key: args[1], Cond: record.IfAbsent})
+	}
+	return nil, errSyntax
+}
+
 // loadOverOps first takes the key's whole value away, which REPLACE keeps as a conflict. It does nothing unless the key is at the version.
 func loadOverOps(ops []record.Op, args [][]byte, version []byte) ([]record.Op, string) {
-	load, key, first := loaders[strings.ToLower(string(args[3]))], args[1], len(ops)
+	load, key := loaders[strings.ToLower(string(args[3]))], args[1]
 	if !named(args[3], "replace", "replacegt", "set") {
 		return nil, errSyntax
 	}
-	ops, refusal := loadOps(append(ops, record.Op{Kind: record.Require, Key: key, Cond: record.IfVersion, Match: version},
-		load(key, version), record.Op{Kind: record.Del, Key: key, Cond: record.IfEqual, Match: version}), args)
+	return loadIf(ops, args, record.Op{Kind: record.Require, Key: key, Cond: record.IfVersion, Match: version},
+		load(key, version), record.Op{Kind: record.Del, Key: key, Cond: record.IfEqual, Match: version})
+}
+
+// loadIf puts some ops before a load. The first is a Require, on which all depend.
+func loadIf(ops []record.Op, args [][]byte, before ...record.Op) ([]record.Op, string) {
+	first := len(ops)
+	ops, refusal := loadOps(append(ops, before...), args)
 	if refusal == "" {
 		ops[first].Delta = int64(len(ops) - first)
 	}
 	return ops, refusal
 }
 
-// loadedRows counts the members that were written, or gives nil if the key was at another version.
+// loadedRows counts the members that were written, or gives nil if a condition on the key has failed.
 func loadedRows(args [][]byte) *wording {
 	members, first := (len(args)-5)/2, ":-"[1-len(args)%2]
 	return &wording{first, func(c *conn, results []record.Result) {

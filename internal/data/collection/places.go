@@ -73,6 +73,9 @@ func NumberedPlace(n uint64) string {
 	return tagOf(numberedSide, record.Write{Stamp: int64(n >> 48), Dot: frontier.Dot{Seq: n}})
 }
 
+// IsNumbered reports whether a place is such a one.
+func IsNumbered(place string) bool { return len(place) == tagBytes && place[0] == numberedSide }
+
 // ParsePlace reads a place, or a number that stands for one.
 func ParsePlace(text []byte) (place string, ok bool) {
 	if n, isNumber := record.ParseInt(text); isNumber {

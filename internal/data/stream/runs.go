@@ -366,6 +366,12 @@ func (s *stream) beginAs(r *run, tips, strays []ID) ID {
 
 // putRun adds one of this host's.
 func (s *stream) putRun(r *run) {
+	s.put(runRow+r.start.name(), r.fields()...)
+	s.addRun(r)
+}
+
+// fields are those of a run's row.
+func (r *run) fields() []string {
 	fields := []string{decimal(r.before)}
 	for _, l := range r.after {
 		via := l.via.name()
@@ -377,8 +383,7 @@ func (s *stream) putRun(r *run) {
 	if fields = append(fields, recordsField(hadMark, r.had)); r.waits {
 		fields = append(fields, recordsField(waitsMark, r.needs))
 	}
-	s.put(runRow+r.start.name(), fields...)
-	s.addRun(r)
+	return fields
 }
 
 func (s *stream) putTail(start ID) { s.put(tailRow, start.name(), s.owner()) }

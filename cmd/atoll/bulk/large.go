@@ -1,0 +1,239 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"atoll/client"
+	"atoll/cmd/atoll/bulk/backup"
+	"atoll/internal/data/collection"
+	"atoll/internal/data/stream"
+)
+
+// A large collection gets all its new members first, and then loses those that the import lacks. The members of two
+// types, or the rows of two streams, cannot be mixed, so there the old value goes in the write that brings the first ones.
+
+// unfinished is the deadline of a list or a stream until its last write. By that a later run tells a part from a
+// value that it must keep. No other key could say so under the same rights, and in the same write.
+var unfinished = time.Date(8888, 8, 8, 0, 0, 0, 0, time.UTC)
+
+// isUnfinished allows for clocks that differ.
+func isUnfinished(deadline time.Time) bool {
+	return deadline.Sub(unfinished).Abs() < 100*365*24*time.Hour
+}
+
+// A largeKey is written in parts. The first decides how, and the last waits for all the others.
+type largeKey struct {
+	begun    chan struct{} // is closed once the first part is in
+	left     bool          // as it is
+	skipped  bool          // and named
+	surplus  []string      // members to remove at the end
+	underWay bool          // it is neither as it was, nor as it should be
+}
+
+type part struct {
+	batch
+	key          *largeKey
+	before, done chan struct{} // closed once all earlier parts are in, and once this one is too; the first has no before
+}
+
+func (im *importer) writeLarge(ctx context.Context, wanted func(backup.Record) bool) error {
+	isLarge := func(r backup.Record) bool { return im.large[r.Key] != nil && wanted(r) }
+	produce := func(ctx context.Context, submit func(part) error) error {
+		var before chan struct{}
+		return im.batches(isLarge, withinKeys, batchRecords, im.opts.PerSecond, im.window)(ctx, func(b batch) error {
+			p := part{b, im.large[b.records[0].Key], before, make(chan struct{})}
+			if before = p.done; !b.goesOn {
+				before = nil
+			}
+			return submit(p)
+		})
+	}
+	err := inOrder(ctx, loadsInFlight, produce, im.writePart, im.count)
+	for _, key := range slices.Sorted(maps.Keys(im.large)) {
+		if im.large[key].underWay {
+			im.differ(key, "it may be written only in part")
+		}
+	}
+	return err
+}
+
+func await(ctx context.Context, done <-chan struct{}) error {
+	if done == nil {
+		return nil
+	}
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (im *importer) writePart(ctx context.Context, p part) (loaded Loaded, err error) {
+	var took time.Duration // by its write, without the waits
+	defer func() { im.window.leave(sizeOf(p.records...), took) }()
+	send := func(mode string, last ...any) (any, error) {
+		defer func(start time.Time) { took = time.Since(start) }(time.Now())
+		members := p.withDeadline(p.records, p.goesOn || len(p.key.surplus) > 0)
+		reply := insist(ctx, im.c, append(loadCommand(members, mode), last...))[0]
+		return reply.Value, explainSyntax(reply.Err)
+	}
+	if p.before == nil {
+		if err = im.begin(ctx, p, send); err == nil {
+			close(p.key.begun)
+		}
+	} else {
+		ready := p.key.begun
+		if !p.goesOn {
+			ready = p.before
+		}
+		if err = await(ctx, ready); err == nil && !p.key.left {
+			_, err = send("SET")
+		}
+	}
+	if err == nil {
+		err = await(ctx, p.before)
+	}
+	if err != nil {
+		return loaded, fmt.Errorf("%.200q: %w", p.records[0].Key, err)
+	}
+	if close(p.done); !p.goesOn {
+		loaded, err = im.finish(ctx, p)
+	}
+	loaded.done = len(p.records)
+	return loaded, err
+}
+
+// withDeadline gives members of the part's key the deadline that a write of them sets.
+func (p part) withDeadline(members []backup.Record, moreToCome bool) []backup.Record {
+	if moreToCome && isOrdered(p.records[0]) {
+		members = slices.Clone(members)
+		members[0].ExpiresAt = unfinished
+	}
+	return members
+}
+
+// begin writes the first part, unless the key is to be left.
+func (im *importer) begin(ctx context.Context, p part, send func(mode string, last ...any) (any, error)) error {
+	k, first, keeps := p.key, p.records[0], im.opts.Existing == Keep
+	k.underWay = true
+	written, err := send("FILL", "WHOLE")
+	if written != nil || err != nil {
+		return err
+	}
+	k.underWay = false
+	var old presentKey
+	err = Persist(func() (err error) { old, err = im.look(ctx, first); return err })
+	switch unread := errors.Is(err, client.ErrForbidden); {
+	case err != nil && !unread:
+		return err
+	case keeps && unread:
+		im.doubtWhole(first.Key)
+		k.left = true
+	case keeps && old.Exists && !isUnfinished(old.ExpiresAt):
+		im.noteLeft(first)
+		k.left = true
+	case keeps && old.addedTo && !old.hasOwn:
+		im.differ(first.Key, "an earlier run has left a part of another stream, to which apps have added: delete it, or import without --keep-existing")
+		k.left = true
+	}
+	if k.left {
+		return nil
+	}
+	var last []any
+	switch {
+	case keeps && (!old.Exists || old.addedTo):
+	case old.Type != first.Member.Type, ofStream(first) && len(old.others) > 0:
+		last = []any{"WHOLE"}
+	case keeps: // what apps have pushed since stays
+		k.surplus = slices.DeleteFunc(old.others, func(place string) bool { return !collection.IsNumbered(place) })
+	default:
+		k.surplus = old.others
+	}
+	k.underWay = true
+	if _, err = send("SET", last...); errors.Is(err, client.ErrWrongType) && last != nil {
+		im.skip(first.Key, isStock)
+		k.left, k.skipped, k.underWay, err = true, true, false, nil
+	}
+	return err
+}
+
+// A presentKey is what the mesh has under the name of a large key.
+type presentKey struct {
+	client.Dump
+	others  []string // its members that the import lacks, if it has the same type
+	hasOwn  bool     // it has a stream's run that the import has too
+	addedTo bool     // it is a stream that an app has added to since it was loaded
+}
+
+func (im *importer) look(ctx context.Context, first backup.Record) (old presentKey, err error) {
+	snapshot, err := im.c.Snapshot(ctx)
+	if err != nil {
+		return old, err
+	}
+	defer func() { _ = im.c.Release(ctx, snapshot) }() // or else it lapses
+	dumps, err := im.c.DumpManyAt(ctx, snapshot, first.Key)
+	if err != nil {
+		return old, err
+	} else if old.Dump = dumps[0]; old.Type != first.Member.Type || im.opts.Existing == Keep && !isUnfinished(old.ExpiresAt) {
+		return old, nil
+	}
+	own, err := im.largeOwn()
+	if err != nil {
+		return old, err
+	}
+	err = im.c.EachWithMembers(ctx, snapshot, dumps, func(_ client.Dump, members iter.Seq2[client.Member, error]) error {
+		for m, err := range members {
+			if err != nil {
+				return err
+			} else if !own[first.Key].has(m.Name) {
+				old.others = append(old.others, m.Name)
+			} else if stream.StartOf(m.Name) != "" {
+				old.hasOwn = true
+			}
+			old.addedTo = old.addedTo || ofStream(first) && stream.HasBeenAddedTo(m.Name, m.Value)
+		}
+		return nil
+	})
+	return old, err
+}
+
+func (im *importer) readLargeOwn() (map[string]nameSet, error) {
+	own := map[string]nameSet{}
+	for key := range im.large {
+		own[key] = nameSet{}
+	}
+	return own, im.read(func(r backup.Record) error {
+		if names := own[r.Key]; names != nil {
+			names.repeats(r.Member.Name)
+		}
+		return nil
+	})
+}
+
+// finish removes the surplus, once all the parts are in. No command is larger than one of those.
+func (im *importer) finish(ctx context.Context, last part) (loaded Loaded, err error) {
+	k, gone := last.key, last.records[0]
+	for gone.Value = "0"; len(k.surplus) > 0; { // any type takes that value
+		var some []backup.Record
+		for size := 0; len(k.surplus) > 0 && len(some) < batchRecords && size < im.window.batchBytes(true); size += sizeOf(gone) {
+			gone.Member.Name, k.surplus = k.surplus[0], k.surplus[1:]
+			some = append(some, gone)
+		}
+		if _, err := loadInParts(ctx, im.c, last.withDeadline(some, len(k.surplus) > 0), "DROP"); err != nil {
+			return loaded, fmt.Errorf("%.200q: %w", gone.Key, err)
+		}
+	}
+	if k.underWay = false; !k.left {
+		loaded.Keys = 1
+	} else if !k.skipped {
+		loaded.Kept = 1
+	}
+	return loaded, nil
+}

@@ -14,8 +14,53 @@ import (
 // A company is the keepers that a node was last with, and the debt that it shared with them.
 type company struct {
 	keepers  []string
+	arrivals []arrival // of some of those, oldest first
 	shared   frontier.Frontier
 	unmerged frontier.Frontier // were exempt in an earlier run
+}
+
+// An arrival is some keepers that have joined a company. They may be another side's, and may never get the records
+// of this node's earlier epochs. So they share no debt of those.
+type arrival struct {
+	keepers []string
+	before  frontier.Frontier // those records, less the earlier arrivals'
+}
+
+func (a arrival) append(b []byte) []byte { return a.before.Append(wire.AppendTexts(b, a.keepers)) }
+
+func readArrival(r *wire.Reader) arrival { return arrival{r.Texts(), frontier.Read(r)} }
+
+// arrivalsOf brings the arrivals up to date with the next keepers. before is the records that any new one shares no debt of.
+func (c company) arrivalsOf(keepers []string, before frontier.Frontier) (arrivals []arrival) {
+	var passed frontier.Frontier // of arrivals that have left
+	for _, a := range c.arrivals {
+		passed = passed.Union(a.before)
+		if left := slices.DeleteFunc(a.keepers, func(id string) bool { return !slices.Contains(keepers, id) }); len(left) > 0 {
+			arrivals, before, passed = append(arrivals, arrival{left, passed}), before.Minus(passed), nil
+		}
+	}
+	come := slices.DeleteFunc(slices.Clone(keepers), func(id string) bool { return slices.Contains(c.keepers, id) })
+	if len(come) > 0 && len(c.keepers) > 0 {
+		arrivals = append(arrivals, arrival{come, before})
+	}
+	return arrivals
+}
+
+// unsharedWith is the part of a debt that none of the keepers in view shares.
+func (c company) unsharedWith(inView func(id string) bool, debt frontier.Frontier) frontier.Frontier {
+	isEarly := func(id string) bool {
+		return inView(id) && !slices.ContainsFunc(c.arrivals, func(a arrival) bool { return slices.Contains(a.keepers, id) })
+	}
+	if slices.ContainsFunc(c.keepers, isEarly) {
+		return nil
+	}
+	var before frontier.Frontier
+	for _, a := range c.arrivals {
+		if before = before.Union(a.before); slices.ContainsFunc(a.keepers, inView) {
+			return debt.Intersect(before)
+		}
+	}
+	return debt
 }
 
 // Company encodes that, the last epochs and the reminders, for the node's next run. A keeper is always with itself, and needs no list.
@@ -26,13 +71,13 @@ func (b *Barrier) Company() []byte {
 	}
 	saved := wire.AppendList(nil, c.keepers, func(id string, to []byte) []byte { return wire.AppendBytes(to, id) })
 	saved = wire.AppendList(b.unmerged().Append(c.shared.Append(saved)), b.excuses.lastEpochs(b.opening), lastEpoch.append)
-	return wire.AppendList(saved, b.remindersToSave(), reminder.append)
+	return wire.AppendList(wire.AppendList(saved, b.remindersToSave(), reminder.append), c.arrivals, arrival.append)
 }
 
 // ResumeCompany goes with Resume.
 func (b *Barrier) ResumeCompany(saved []byte) {
 	r := wire.NewReader(saved)
-	c := company{wire.ReadList(r, (*wire.Reader).Text), frontier.Read(r), frontier.Read(r)}
+	c := company{keepers: r.Texts(), shared: frontier.Read(r), unmerged: frontier.Read(r)}
 	var earlier []lastEpoch
 	if r.Len() > 0 { // an earlier release saved none
 		earlier = wire.ReadList(r, readLastEpoch)
@@ -40,6 +85,9 @@ func (b *Barrier) ResumeCompany(saved []byte) {
 	var reminders []reminder
 	if r.Len() > 0 {
 		reminders = wire.ReadList(r, readReminder)
+	}
+	if r.Len() > 0 {
+		c.arrivals = wire.ReadList(r, readArrival)
 	}
 	if r.Done() == nil {
 		b.side, b.excuses.earlier, b.reminders = c, earlier, reminders
@@ -58,11 +106,16 @@ func (b *Barrier) noteSide(now time.Duration) {
 		return
 	}
 	v := b.absent.view
-	b.side = company{b.side.keepers[:0], b.due.Minus(b.reach), b.side.unmerged}
+	b.side.shared = b.due.Minus(b.reach)
+	keepers := make([]string, 0, len(v.Whole))
 	for _, m := range v.Whole {
 		if m == v.Self || !b.absent.split(now, m.ID) {
-			b.side.keepers = append(b.side.keepers, m.ID)
+			keepers = append(keepers, m.ID)
 		}
+	}
+	if !slices.Equal(keepers, b.side.keepers) {
+		b.side.arrivals = b.side.arrivalsOf(keepers, b.named.Minus(b.exempt).Minus(b.opening.Own()))
+		b.side.keepers = keepers
 	}
 }
 
@@ -78,8 +131,8 @@ func (b *Barrier) shareStrays(waived frontier.Frontier) {
 // They may be waived, but a read of this node's apps must not miss them.
 func (b *Barrier) Unshared() frontier.Frontier {
 	inView := func(id string) bool { return b.absent.view.Member(id) != nil }
-	if len(b.missing) == 0 || len(b.side.keepers) == 0 || slices.ContainsFunc(b.side.keepers, inView) {
+	if len(b.missing) == 0 || len(b.side.keepers) == 0 || slices.Contains(b.side.keepers, b.self) {
 		return nil
 	}
-	return b.due.Minus(b.reach).Minus(b.side.shared)
+	return b.side.unsharedWith(inView, b.due.Minus(b.reach).Minus(b.side.shared))
 }

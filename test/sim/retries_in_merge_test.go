@@ -73,3 +73,21 @@ func TestARepeatThroughAKeeperOfTheOtherSideWaitsForItsOwn(t *testing.T) {
 		b.expectNoSecondRun(1200 * ms)
 	})
 }
+
+func TestARepeatJustAfterAHealWaitsForTheOtherSidesRun(t *testing.T) {
+	onSeeds(t, bestAtOneEnd, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.Do("{do: link, name: ab, up: false}")
+		b.Run(5 * time.Second)
+		b.Burst(b.Machine("b-0"), 2<<20)
+		b.expectOnce("c-0", "first", record.Ran, 1)
+		b.Run(6 * time.Second)
+		b.Do("{do: link, name: ab, up: true, mbit: 2}")
+		b.awaitHost(5*time.Second, "a-0")
+		b.expectOnce("a-1", "new", record.Ran, 2)
+		if b.Machine("a-0").Node.Store().Stats().Bytes > b.Machine("b-0").Node.Store().Stats().Bytes/2 {
+			b.t.Fatal("the new ID has waited for the parcel")
+		}
+		b.expectOnce("a-1", "first", record.Repeated, 1)
+	})
+}

@@ -198,10 +198,17 @@ func (s *Scout) answerFor(now time.Duration, key []byte, records frontier.Fronti
 		item, ok = s.appendRoster(wire.AppendBytes(nil, key), now, key, records)
 		return item, len(item), ok
 	}
-	if state = record.Join(state, s.Replica.Store().State(key)); len(state.Past().Intersect(records)) == 0 {
+	if state = record.Join(state, s.ownState(key)); len(state.Past().Intersect(records)) == 0 {
 		state = record.State{}
 	}
 	return state.Append(wire.AppendBytes(nil, key)), state.Size(), true
+}
+
+func (s *Scout) ownState(key []byte) record.State {
+	if record.TopicOf(key) == record.OfID {
+		return record.Noted(s.Replica.Store().Notes(key))
+	}
+	return s.Replica.Store().State(key)
 }
 
 func (s *Scout) onStates(now time.Duration, r *wire.Reader) {

@@ -15,11 +15,10 @@ import (
 type Coming struct {
 	All       frontier.Frontier
 	Unexcused frontier.Frontier // the part that no read at the requester may miss
-	Young     frontier.Frontier // the part that its own side saved a moment ago
 }
 
 func (c Coming) equal(other Coming) bool {
-	return slices.Equal(c.All, other.All) && slices.Equal(c.Unexcused, other.Unexcused) && slices.Equal(c.Young, other.Young)
+	return slices.Equal(c.All, other.All) && slices.Equal(c.Unexcused, other.Unexcused)
 }
 
 // append takes nil for no records.
@@ -27,19 +26,19 @@ func (c *Coming) append(b []byte) []byte {
 	if c == nil {
 		return frontier.Frontier(nil).Append(b)
 	}
-	return c.Young.Append(c.Unexcused.Append(c.All.Append(b)))
+	return c.Unexcused.Append(c.All.Append(b))
 }
 
 func readComing(r *wire.Reader) *Coming {
 	if all := frontier.Read(r); len(all) > 0 {
-		return &Coming{all, frontier.Read(r), frontier.Read(r)}
+		return &Coming{all, frontier.Read(r)}
 	}
 	return nil
 }
 
 // A Scout finds out about records that the host lacks.
 type Scout interface {
-	// State gives what records add to a key's state. Until it knows, it reports false, and asks; see Host.Learned.
+	// State gives what records add to a key's state, or to record.Noted for an ID. Until it knows, it reports false, and asks; see Host.Learned.
 	State(now time.Duration, key []byte, records frontier.Frontier) (_ record.State, ok bool)
 	// MayChange reports whether those of the records that the host lacks may have changed a key.
 	MayChange(key []byte, records frontier.Frontier) bool
@@ -57,14 +56,11 @@ func (st *step) complete(now time.Duration, scout Scout, coming *Coming, follows
 		return true
 	case Blind(*op):
 		records = follows
-	// An ID's notes and a key's history come only with the parcel, so they are excused for as long as a read is.
+	case op.Kind == record.Guard: // behind a thin link, the requester may not be of its app's side
+		return st.completeID(now, scout, coming, records.Union(follows))
+	// A key's history comes only with the parcel, so it is excused for as long as a read is.
 	case !op.Kind.Plain() && op.Kind != record.Fill && scout.MayChange(op.Key, coming.Unexcused):
 		return false
-	// An ID may miss nothing of its app's own side, however young. Behind a thin link the requester may be of the other.
-	case op.Kind == record.Guard && scout.MayChange(op.Key, coming.Young.Union(follows)):
-		return false
-	case op.Kind == record.Guard:
-		records = coming.Unexcused
 	}
 	state, known := scout.State(now, op.Key, records)
 	if !state.IsZero() {
@@ -74,6 +70,16 @@ func (st *step) complete(now time.Duration, scout Scout, coming *Coming, follows
 		st.completed = coming
 	}
 	return known
+}
+
+// completeID lets an ID go on once the host has every record that has a note of it. Most IDs are new, and wait only to hear that.
+func (st *step) completeID(now time.Duration, scout Scout, coming *Coming, records frontier.Frontier) bool {
+	noted, known := scout.State(now, st.op.Key, records)
+	if !known || scout.MayChange(st.op.Key, noted.Past()) {
+		return false
+	}
+	st.completed = coming
+	return true
 }
 
 // needsHostsCopy reports whether st depends on more than it carries.

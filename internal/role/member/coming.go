@@ -12,8 +12,7 @@ func (n *Node) coming() order.Coming {
 		return order.Coming{}
 	}
 	// What is due here may be exempt at the host, which then does not wait for it.
-	unexcused := all.Intersect(n.barrier.Unexcused())
-	return order.Coming{All: all, Unexcused: unexcused, Young: all.Minus(unexcused).Minus(n.barrier.Exempt())}
+	return order.Coming{All: all, Unexcused: all.Intersect(n.barrier.Unexcused())}
 }
 
 // learned wakes the requests that wait for a key's state.

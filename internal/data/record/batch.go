@@ -163,16 +163,24 @@ func (b Batch) Entries(yield func(Entry) bool) { b.Walk(new(Coder), yield) }
 
 // Walk is Entries in c's memory, so a caller that recycles c causes no allocation.
 func (b Batch) Walk(c *Coder, yield func(Entry) bool) {
-	_ = b.walk(c, yield) // ParseBatch has checked them
+	if b.Data != nil && b.walk(c, yield) != nil { // ParseBatch or the host has checked them
+		panic("record: cannot read the batch " + b.Range.String())
+	}
 }
 
 func (b Batch) walk(c *Coder, yield func(Entry) bool) error {
 	r := wire.NewReader(b.entries)
-	c.Origins, c.Stamp, c.Known = ReadTable(r), 0, nil
+	c.Origins, c.Stamp = ReadTable(r), 0
+	return c.readEntries(r, b.Range, yield)
+}
+
+// readEntries reads all of r, given the origins and the last stamp.
+func (c *Coder) readEntries(r *wire.Reader, span frontier.Range, yield func(Entry) bool) error {
+	c.Known = nil
 	c.Recycle()
 	var previous []byte
-	for seq := b.Range.First; seq <= b.Range.Last; seq++ {
-		c.Own = frontier.Dot{Origin: b.Range.Origin, Seq: seq}
+	for seq := span.First; seq <= span.Last; seq++ {
+		c.Own = frontier.Dot{Origin: span.Origin, Seq: seq}
 		head := r.Uint()
 		if head>>1 > uint64(maxRowKeyBytes) {
 			r.Fail()
@@ -203,7 +211,10 @@ type Builder struct {
 }
 
 // buffers pass from one Builder to the next, so that none has to grow its own.
-type buffers struct{ answers, entries []byte }
+type buffers struct {
+	answers, entries []byte
+	reader           Coder
+}
 
 var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
@@ -250,6 +261,14 @@ func (b *Builder) Position() Position {
 func (b *Builder) Rewind(p Position) {
 	b.coder.Own.Seq, b.coder.Stamp, b.entries = p.seq, p.stamp, b.entries[:p.entries]
 	b.coder.Origins.truncate(p.origins)
+}
+
+// CanRead reports whether ParseBatch would take the entries since p.
+func (b *Builder) CanRead(p Position) bool {
+	c, own := &b.reader, b.coder.Own
+	c.Origins, c.Stamp = Table{words: b.coder.Origins.words}, p.stamp
+	span := frontier.Range{Origin: own.Origin, First: p.seq, Last: own.Seq - 1}
+	return c.readEntries(wire.NewReader(b.entries[p.entries:]), span, func(Entry) bool { return true }) == nil
 }
 
 // Answer adds an answer.

@@ -86,7 +86,7 @@ func TestLimits(t *testing.T) {
 		h.do(1, c.op)
 		b.Add(c.op.Key, h.state, nil)
 		_, parseErr := record.ParseBatch(b.Finish().Data)
-		if ok := c.want == nil; c.op.Check() != c.want || (r.Done() == nil) != ok || (parseErr == nil) != ok {
+		if ok := c.want == nil; c.op.Check() != c.want || (r.Done() == nil) != ok || (parseErr == nil) != (c.want != record.ErrKeyTooLong) { // a join can pass any limit on a value
 			t.Errorf("case %d: Check gave %v, ReadOp %v, ParseBatch %v", i, c.op.Check(), r.Done(), parseErr)
 		}
 	}

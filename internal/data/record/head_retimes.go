@@ -3,6 +3,7 @@ package record
 import (
 	"slices"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 )
 
@@ -19,9 +20,18 @@ func (l *headLife) retimes() timers {
 
 // recallRetimes gives each life those that a removal has kept for it.
 func (f *facts) recallRetimes() {
+	if !anyOf(f.removals, func(r *removal) bool { return len(r.retimes) > 0 }) {
+		return
+	}
+	lives := map[frontier.Dot]*headLife{} // the heads of many islands have thousands of retimes, and hundreds of lives
+	for i := range f.lives {
+		for _, b := range f.lives[i].births {
+			lives[b.dot] = &f.lives[i]
+		}
+	}
 	for i := range f.removals {
 		for _, t := range f.removals[i].retimes {
-			if l := f.lifeOf(t.birth); l != nil {
+			if l := lives[t.birth]; l != nil {
 				l.timers = l.timers.join(timers{t})
 			}
 		}

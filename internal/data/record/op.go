@@ -164,10 +164,19 @@ func (op *Op) Check() error {
 	switch {
 	case !keyFits(op.Key):
 		return ErrKeyTooLong
-	case (len(op.Value) > MaxValueBytes || len(op.Match) > MaxValueBytes && op.Kind != Guard) && op.Kind != Script && op.Kind != Push:
+	case (len(op.Value) > MaxValueBytes || len(op.Match) > MaxValueBytes && op.Kind != Guard) && op.hasAppsValue():
 		return ErrValueTooLong
 	}
 	return nil
+}
+
+// hasAppsValue is false for an op that packs several, or what merges and absences have made. Only its request's size bounds that.
+func (op *Op) hasAppsValue() bool {
+	switch op.Kind {
+	case Script, Push, Tidy, Prune, RaiseFloor:
+		return false
+	}
+	return op.Kind != Adopt || op.Delta != fromStore
 }
 
 // CheckRequest says why no node could decode a request with these ops, or gives nil.
@@ -364,6 +373,7 @@ const (
 	Ungranted         // as a request's only result: a share's holder has not answered in time
 	OtherType         // the key is a collection and the Op is not for one of its type, or the reverse. For a Read, Old has the type
 	Overran           // as a request's only result: its scripts took too many steps
+	Unwritable        // likewise: it made a record that no node could read
 	statuses
 )
 

@@ -63,6 +63,7 @@ const (
 
 	HalfMerged
 	ManyDoubts
+	Unwritable
 
 	codes
 )
@@ -79,6 +80,7 @@ var table = [codes]struct {
 	OnItsWay:   {text: "the key is " + phrase.OnItsWay + " from the other side of a merge"},
 	Ungranted:  {text: "the holder of a share of this stock has yet to agree"},
 	HostBusy:   {text: "the host has too many long scripts or queries to run"},
+	Unwritable: {final: "ERR", text: "the host could not have read its own record of this command, so none of it took effect; this is a bug in Atoll"},
 	Overran:    {final: "ERR", text: "the script took too much time or memory, and none of it took effect: the limit is 500,000 steps, and 16 bytes count as one; or it needs a library that only Redis has, such as cmsgpack"},
 	OnStock:    {final: "WRONGTYPE", text: "a write to several keys has met one of the wrong type: only ATOLL.STOCK, ATOLL.TAKE and ATOLL.PUT change a stock, and they change no other key"},
 	Unmerged:   {text: "the host lacks records that this write may depend on, until a merge has ended"},

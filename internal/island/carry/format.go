@@ -31,8 +31,8 @@ const (
 	headerSize                   = len(magic) + saltSize + checkSize + crc32.Size
 
 	lengthSize = 4
-	// maxFrame is far above any chunk. It bounds what a damaged length can have a node buffer.
-	maxFrame = 32 << 20
+	// maxFrame holds any chunk that a link could carry. It bounds what a damaged length can have a node buffer.
+	maxFrame = 64 << 20
 )
 
 // A Manifest is all of a file but its records.

@@ -139,7 +139,7 @@ func (s *Scout) add(now time.Duration, n *note, item []byte) {
 }
 
 func (s *Scout) send(now time.Duration, n *note) {
-	if n.msg != nil && len(n.msg) <= link.MaxMessage && s.Links.Queued(n.peer, n.class) < maxQueuedBytes {
+	if n.msg != nil && len(n.msg) <= link.LargeMessage && s.Links.Queued(n.peer, n.class) < maxQueuedBytes {
 		class := s.classFor(n.peer, n.class)
 		s.Links.Send(n.peer, class, n.msg)
 		s.noteAnswers(now, n, class)

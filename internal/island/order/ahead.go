@@ -101,7 +101,7 @@ func (s *sequencer) runWhole(steps []step, seq uint64) ending {
 	if a.phase == gathered {
 		a.written = s.from(start.seq)
 	}
-	if s.runAll(steps) {
+	if s.runAll(steps) && s.canBeRead(start) {
 		if a.phase == gathered { // see Requester.Applied
 			s.results = append(s.results, record.Result{Number: int64(a.first)})
 		}
@@ -124,6 +124,14 @@ func (s *sequencer) runWhole(steps []step, seq uint64) ending {
 		return refused
 	}
 	return oversized
+}
+
+// canBeRead vetoes a request whose entries would have every node refuse their batch, and a lone host lose it.
+func (s *sequencer) canBeRead(start mark) bool {
+	if !s.builder.CanRead(start.Position) {
+		s.veto = record.Unwritable
+	}
+	return s.veto != record.Unwritable
 }
 
 // stops reports whether the run must be taken back, however small its own entries are.

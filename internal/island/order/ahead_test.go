@@ -48,7 +48,7 @@ func TestOldDataThatDoesNotFitGoesAheadOfItsRequest(t *testing.T) {
 			}
 			follower := newIsland(t, 2).store
 			for _, b := range f.applied {
-				if follower.Apply(b); len(b.Data) > link.MaxMessage/2 {
+				if follower.Apply(b); len(b.Data) > link.LargeMessage/2 {
 					t.Errorf("a batch of %d bytes", len(b.Data))
 				}
 			}

@@ -12,7 +12,7 @@ import (
 )
 
 // maxEncodedBytes bounds one request on its way to the host, and the records
-// that it makes, so that both fit a link message.
+// that it makes, so that neither holds up a link for long.
 const maxEncodedBytes = 2 << 20
 
 // A step is one operation on its way to the host. During a merge the host may

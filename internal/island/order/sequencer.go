@@ -269,12 +269,18 @@ func (s *sequencer) runAll(steps []step) bool {
 			s.tell(st)
 			s.closeBefore(rest)
 		}
-		if s.turns.late || s.veto != record.Applied || (len(steps) > 1 || steps[0].op.Kind > record.Open) && s.overflows() || s.ahead.stops() {
+		if s.turns.late || s.veto != record.Applied || !s.mustFit(steps) && (s.overflows() || s.ahead.stops()) {
 			return false
 		}
 	}
 	s.logShown()
 	return s.moved == 0 || s.builder.Size()-s.sizeBefore <= maxEncodedBytes
+}
+
+// mustFit reports whether a request is one plain write that has already tried to shed its old data.
+// No size refuses that, or a key that many islands have written could never be made small again.
+func (s *sequencer) mustFit(steps []step) bool {
+	return s.ahead.phase != notAhead && len(steps) == 1 && steps[0].op.Kind <= record.Open
 }
 
 // tell runs a step, and adds its result to the answer.

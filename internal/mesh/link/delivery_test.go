@@ -66,8 +66,8 @@ func TestOneSeedReplaysExactly(t *testing.T) {
 func TestSizeLimits(t *testing.T) {
 	w, a, b := warmPair(t, 1, lan())
 	f := newFlow(a, b, Feed)
-	f.send(MaxMessage)
-	atLeast(t, "queued", a.Queued(b.id, Feed), MaxMessage)
+	f.send(LargeMessage + 1)
+	atLeast(t, "queued", a.Queued(b.id, Feed), LargeMessage)
 	a.step()
 	f.finish(time.Second)
 	atMost(t, "queued", a.Queued(b.id, Feed), 0)

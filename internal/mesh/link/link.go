@@ -30,7 +30,10 @@ const (
 
 const (
 	// MaxMessage is the most bytes in one message. A larger one closes the link.
-	MaxMessage = 4 << 20
+	// A key's state is never split, and this holds one with a value of the greatest size from each of a thousand islands.
+	MaxMessage = 64 << 20
+	// LargeMessage is the most that a sender should put in one, if it has a choice.
+	LargeMessage = 4 << 20
 	// MaxQueued is the most unsent bytes in one class. More closes the link.
 	MaxQueued = 256 << 20
 	// MaxPacket fits a 1280-byte MTU with IPv6 and UDP headers.

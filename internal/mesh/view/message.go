@@ -26,7 +26,7 @@ const (
 )
 
 // maxBatch is the size at which a list of adverts goes on in another message.
-const maxBatch = link.MaxMessage / 4
+const maxBatch = link.LargeMessage / 4
 
 var errFull = errors.New("too many nodes")
 

@@ -153,7 +153,7 @@ func (c *caller) sendIfFull() {
 
 // appendFitting appends a result, or says that it is too large.
 func appendFitting(b []byte, j *job, res *result) []byte {
-	if whole := appendResult(b, j.id, res); len(whole)-len(b) <= link.MaxMessage*3/4 {
+	if whole := appendResult(b, j.id, res); len(whole)-len(b) <= link.LargeMessage*3/4 {
 		return whole
 	}
 	return appendResult(b, j.id, new(tooLargeToTell(j.id, j)))

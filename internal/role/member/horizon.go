@@ -132,11 +132,10 @@ func (n *Node) moveHorizon(now time.Duration) {
 		return
 	}
 	held := a.horizon(now, age)
-	op := record.PruneOp(held)
-	if len(held) == 0 || op.Check() != nil || slices.ContainsFunc(n.replica.Store().Horizon().Held, func(f frontier.Frontier) bool { return f.Covers(held) }) {
+	if len(held) == 0 || slices.ContainsFunc(n.replica.Store().Horizon().Held, func(f frontier.Frontier) bool { return f.Covers(held) }) {
 		return
 	}
-	n.front.Write(now, &order.Request{Ops: []record.Op{op}, Deadline: now + expireEvery, Done: func(o order.Outcome) {
+	n.front.Write(now, &order.Request{Ops: []record.Op{record.PruneOp(held)}, Deadline: now + expireEvery, Done: func(o order.Outcome) {
 		if o.Fate == order.Saved {
 			a.moveAt = now + age/horizonSteps
 		}
@@ -154,7 +153,7 @@ func (m *meta) noteUpgrade(r *replica.Replica) {
 func (n *Node) shareUpgrade(now time.Duration) {
 	switch u := n.meta.upgrade; {
 	case u.Stamp == 0:
-	case n.replica.Store().Horizon().Has(u) || !n.keeping.inFeed || new(u.Op()).Check() != nil:
+	case n.replica.Store().Horizon().Has(u) || !n.keeping.inFeed:
 		n.meta.upgrade = record.Upgrade{}
 	default:
 		n.front.Write(now, &order.Request{Ops: []record.Op{u.Op()}, Deadline: now + expireEvery, Done: func(order.Outcome) {}})

@@ -1,5 +1,7 @@
 # A blocked pop keeps its job in the log
 
+[Holds](holds.md) have replaced this design.
+
 **Problem.** Once a pop was saved, its job was only in two processes' memory: the host's table of what it had served, and the doubt of the worker's node. Either one's crash lost it. Two earlier fixes narrowed the window ([silence](../bugs/blocked-pop-lost-a-job-in-silence.md), [a second run](../bugs/put-back-job-ran-twice.md)), and left that cause.
 
 ## Options

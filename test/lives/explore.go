@@ -264,7 +264,7 @@ func randomSteps(seed, many int) (steps []step, eager bool) {
 }
 
 // shortest leaves out all the steps that a history fails without.
-func shortest(steps []step, fails func([]step) bool) []step {
+func shortest[S any](steps []S, fails func([]S) bool) []S {
 	for i, tries := 0, 0; i < len(steps) && tries < mostTries; i, tries = i+1, tries+1 {
 		if less := slices.Delete(slices.Clone(steps), i, i+1); fails(less) {
 			steps, i = less, i-1

@@ -32,6 +32,7 @@ type blockedPop struct {
 type pops struct {
 	blockedPop *blockedPop // nil unless such a pop has started
 	taker      taker
+	heldPages  *heldPages // of an ATOLL.POPPED
 	handovers  []handover // oldest first
 	isIdle     bool       // its last pop ran out of time
 	// The Go client waits in short turns, and keeps its place through them.
@@ -84,7 +85,7 @@ func (c *conn) newBlockedPop(k *call) *blockedPop {
 		c.lastPlace = 0
 	}
 	if c.taker.id == 0 {
-		c.taker = c.server.takers.get()
+		c.taker = newTaker()
 	}
 	c.taker.calls, c.timedOutAt = c.taker.calls+1, 0
 	b.waiter, b.wake = collection.Waiter{ID: c.taker.id, Call: c.taker.calls, Since: c.lastPlace}, c.sock.wake

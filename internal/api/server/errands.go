@@ -49,7 +49,7 @@ type errand struct {
 
 // settle queues a receipt or a release for each of some keys.
 func (s *Server) settle(what collection.Settlement, doubt *popDoubt, keys ...popKey) {
-	e, end := &s.errands, s.backend.Now()+collection.TakingKept
+	e, end := &s.errands, s.backend.Now()+collection.HoldKept
 	e.fresh.Add(int64(len(keys)))
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -80,7 +80,4 @@ func (c *conn) endHandovers() {
 		c.sock.leaveLine(c.sock.inputs.Load())
 		c.sock.sleep(ackPoll / 5)
 	}
-	if len(c.handovers) == 0 {
-		c.server.takers.put(c.taker)
-	}
 }

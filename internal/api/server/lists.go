@@ -28,7 +28,7 @@ var listCommands = []*command{
 	blockingPop("blmpop", -5, 1, counted(listEnds), "Is LMPOP, and waits for an item."),
 	blockingPop("blmove", 6, -1, moving, "Is LMOVE, and waits for an item."),
 	blockingPop("brpoplpush", 4, -1, rotating, "Is RPOPLPUSH, and waits for an item."),
-	{name: "atoll.popped", arity: 2, lastKey: 1, kind: write, ops: takenOps, reply: takenList, summary: "Lists what blocked pops have taken from a key, and may have given to no client."},
+	{name: "atoll.popped", arity: 2, lastKey: 1, kind: write, ops: heldOps, reply: heldList, summary: "Lists what blocked pops have taken from a key, and may have given to no client."},
 	reading("llen", 2, pickAll(record.TypeList, collection.OnlyCount), showCount, "Counts the items of a list."),
 	reading("lrange", 4, pickItems(collection.Rank, collection.Values), showEach((*conn).memberValue), "Returns a range of a list."),
 	reading("lindex", 3, pickIndex, showItem, "Returns the item at an index."),

@@ -3,7 +3,6 @@ package server
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,35 +12,12 @@ import (
 )
 
 // The mesh keeps what a blocked pop has taken until this node says that its client has it, or has it put back; see collection.Settlement.
-// A move needs none of this, since its item is in a list. See journal/decisions/pops-keep-their-jobs.md.
+// A move needs none of this, since its item is in a list. See journal/decisions/holds.md.
 
 // A taker names a connection's pops to the hosts.
 type taker struct{ id, calls uint64 }
 
-// takers has those of connections that have ended. They are used again, since each leaves a note on every keeper.
-type takers struct {
-	mu    sync.Mutex
-	spare []taker
-}
-
-func (t *takers) get() taker {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(t.spare) == 0 {
-		return taker{id: rand.Uint64()}
-	}
-	last := t.spare[len(t.spare)-1]
-	t.spare = t.spare[:len(t.spare)-1]
-	return last
-}
-
-func (t *takers) put(spare taker) {
-	if spare.id != 0 {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.spare = append(t.spare, spare)
-	}
-}
+func newTaker() taker { return taker{id: max(rand.Uint64(), 1)} }
 
 // A popDoubt is of a try that may have taken members. Its client makes no other meanwhile.
 type popDoubt struct {
@@ -111,7 +87,7 @@ func (c *conn) undoPop() *popDoubt {
 	b, doubt := c.blockedPop, &popDoubt{wake: c.sock.wake}
 	doubt.keys.Store(int64(len(b.popper.keys)))
 	c.server.settle(b.settlement(), doubt, b.popper.keys...)
-	c.taker = c.server.takers.get()
+	c.taker = newTaker()
 	c.taker.calls++
 	b.waiter.ID, b.waiter.Call = c.taker.id, c.taker.calls
 	return doubt

@@ -131,7 +131,6 @@ type Server struct {
 	subscribed     atomic.Int64            // bytes of all subscriptions
 	classes        atomic.Pointer[classes] // nil until set
 	admission      admission
-	takers         takers
 	errands        errands
 	popLines       popLines
 	floors         comingFloors

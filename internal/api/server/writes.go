@@ -192,7 +192,7 @@ func (c *conn) answerWrite(k *call) bool {
 		c.answerUncertain(k, "")
 		return true
 	}
-	if c.askInside(k); !k.toldInside() {
+	if c.askInside(k); !k.toldInside() || c.awaitsPages(k) {
 		return false
 	}
 	c.noteTurn(k, &f.outcome)

@@ -86,11 +86,11 @@ type Waiter struct {
 	Again bool          // it has had to wait. So a key of another type counts as empty
 	Looks bool          // this try takes nothing, so that a lost answer leaves no doubt
 
-	Epoch  uint64 // the tag of the only one in which it may take members. It is 0 for a move, which needs no Taking
-	Handed uint64 // an earlier call whose members have gone to the client, or 0
+	Epoch  uint64 // the tag of the only one in which it may take members. It is 0 for a move, which needs no hold
 	Errand Errand
 
 	Settlements []Settlement // for Settle
+	From        []byte       // for ListHeld
 }
 
 // An Errand is what a Waiter wants of the host.
@@ -98,18 +98,17 @@ type Errand uint8
 
 // The errands.
 const (
-	Try       Errand = iota
-	Leave            // the lines
-	GiveBack         // leave, and put back what this call has taken. Its result is Applied once that is settled
-	ListTaken        // list the key's open takings
-	Settle           // see SettleOp
+	Try      Errand = iota
+	Leave           // the lines
+	ListHeld        // see HeldOp
+	Settle          // see SettleOp
 )
 
 // Append appends the encoding of w.
 func (w Waiter) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendFixed(b, w.ID), w.Call), w.Since), w.For.Milliseconds())
-	b = append(wire.AppendUint(wire.AppendFixed(wire.AppendBool(wire.AppendBool(b, w.Again), w.Looks), w.Epoch), w.Handed), byte(w.Errand))
-	return wire.AppendList(b, w.Settlements, Settlement.append)
+	b = append(wire.AppendFixed(wire.AppendBool(wire.AppendBool(b, w.Again), w.Looks), w.Epoch), byte(w.Errand))
+	return wire.AppendBytes(wire.AppendList(b, w.Settlements, Settlement.append), w.From)
 }
 
 // ReadWaiter gives nil at the end of r.
@@ -117,5 +116,5 @@ func ReadWaiter(r *wire.Reader) *Waiter {
 	if r.Len() == 0 {
 		return nil
 	}
-	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool(), r.Fixed(), r.Uint(), Errand(r.Byte()), wire.ReadList(r, readSettlement)}
+	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool(), r.Fixed(), Errand(r.Byte()), wire.ReadList(r, readSettlement), r.Bytes()}
 }

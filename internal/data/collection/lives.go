@@ -13,7 +13,7 @@ type lives struct {
 	usual    frontier.Dot
 	ofUsual  int
 	others   btree.Map[string, []frontier.Dot] // by name
-	ofOthers []lifeCount
+	ofOthers lifeCounts
 }
 
 type lifeCount struct {
@@ -33,27 +33,29 @@ func (l *lives) add(name []byte, births []frontier.Dot) {
 		return
 	}
 	l.others.Set(string(name), slices.Clone(births))
-	l.count(births, 1)
+	l.ofOthers.add(births, 1)
 }
 
 func (l *lives) remove(name []byte) {
 	if l.others.Len() > 0 {
 		if births, had := l.others.Delete(string(name)); had {
-			l.count(births, -1)
+			l.ofOthers.add(births, -1)
 			return
 		}
 	}
 	l.ofUsual--
 }
 
-func (l *lives) count(births []frontier.Dot, by int) {
+type lifeCounts []lifeCount
+
+func (l *lifeCounts) add(births []frontier.Dot, by int) {
 	for _, birth := range births {
-		i := slices.IndexFunc(l.ofOthers, func(c lifeCount) bool { return c.birth == birth })
+		i := slices.IndexFunc(*l, func(c lifeCount) bool { return c.birth == birth })
 		if i < 0 {
-			i, l.ofOthers = len(l.ofOthers), append(l.ofOthers, lifeCount{birth: birth})
+			i, *l = len(*l), append(*l, lifeCount{birth: birth})
 		}
-		if l.ofOthers[i].members += by; l.ofOthers[i].members == 0 {
-			l.ofOthers = slices.Delete(l.ofOthers, i, i+1)
+		if (*l)[i].members += by; (*l)[i].members == 0 {
+			*l = slices.Delete(*l, i, i+1)
 		}
 	}
 }

@@ -163,9 +163,9 @@ func (f *Floor) LeastStamp(s State) int64 {
 	return f.Latest() + 1
 }
 
-// Shows reports whether s has a value or a loser.
+// Shows reports whether s has a value, a held one, or a loser.
 func (s State) Shows() bool {
-	return s.exists() || len(s.Losing()) > 0
+	return s.exists() || s.HasOpenHold() || len(s.Losing()) > 0
 }
 
 // Frees reports whether s is a marker that no write can meet any more, and that has no loser.

@@ -52,7 +52,7 @@ func (s State) Losing() []Sibling {
 	if !s.Forked() {
 		return nil
 	}
-	v := s.view()
+	v := s.withoutHeld().view()
 	return v.losing()
 }
 

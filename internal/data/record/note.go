@@ -110,8 +110,8 @@ const (
 	Asked                   // its outcome was asked for
 	Fenced                  // no host that knows this runs it
 	Closed                  // and no other host has run it
-	Resent                  // a repeat has had the members that the pop of this Time took
-	Undone                  // they have gone back instead, so the ID may run again
+	Resent                  // a repeat of a blocked pop has been given its answer too
+	Undone                  // a try's client has not had that. Once no client has, the ID may run again
 	Suspect                 // it is that of a put, whose session may have sent it before
 )
 
@@ -122,10 +122,21 @@ const (
 	isRanked  Fact = 0x20
 )
 
-func (f Fact) counts() bool { return f&^(inList|isRanked) == Done|hasCounts }
+// Any note has this bit if it is OfPop.
+const ofPop Fact = 0x10
+
+func (f Fact) counts() bool { return f&^(inList|isRanked|ofPop) == Done|hasCounts }
 
 // Counts reports whether s holds a note with a Count.
 func (s *Sibling) Counts() bool { return s.head().counts() }
+
+// PoppedBytes is the size of the note that s holds, if that has the answer of a pop.
+func (s *Sibling) PoppedBytes() int {
+	if s.head() != Done|ofPop {
+		return 0
+	}
+	return len(s.Held())
+}
 
 func (s *Sibling) head() Fact {
 	if len(s.Held()) == 0 {
@@ -146,6 +157,11 @@ type Note struct {
 	ranked  bool     // it has those, and is not from a disk format before 7; see twins.go
 	since   int64    // if so, the rank of the latest base that they are on
 
+	// OfPop is false before disk format 9, whose Resent and Undone name a run by its Time.
+	OfPop bool
+	Try   TryName // zero unless the pop blocks, and holds what it takes
+	Of    TryName // for Resent: that of the Done
+
 	Epoch   uint64 // for Doubt: the tag of the epoch that the attempt was sent to
 	Relayed bool   // for Doubt: a keeper had it, and may have sent it to a later epoch
 }
@@ -165,7 +181,10 @@ func DoneBy(guard Op, results []Result, time int64) (_ Note, ran bool) {
 // Append appends the encoding of n.
 func (n Note) Append(b []byte) []byte {
 	head := len(b)
-	b = wire.AppendInt(append(b, byte(n.Fact)), n.Time)
+	if b = wire.AppendInt(append(b, byte(n.Fact)), n.Time); n.OfPop {
+		b[head] |= byte(ofPop)
+		b = n.Try.Append(b)
+	}
 	switch n.Fact {
 	case Done:
 		var form Fact
@@ -173,6 +192,10 @@ func (n Note) Append(b []byte) []byte {
 		b[head] |= byte(form)
 	case Doubt:
 		b = wire.AppendBool(wire.AppendFixed(b, n.Epoch), n.Relayed)
+	case Resent:
+		if n.OfPop {
+			b = n.Of.Append(b)
+		}
 	}
 	return b
 }
@@ -181,7 +204,12 @@ func (n Note) Append(b []byte) []byte {
 func AppendNotes(notes []Note, data []byte, w Write) []Note {
 	for r := wire.NewReader(data); r.Len() > 0; {
 		n := Note{Fact: Fact(r.Byte()), Time: r.Int(), Write: w}
+		if n.OfPop = n.Fact&ofPop != 0; n.OfPop {
+			n.Fact, n.Try = n.Fact&^ofPop, ReadTryName(r)
+		}
 		switch {
+		case n.Fact == Resent && n.OfPop:
+			n.Of = ReadTryName(r)
 		case n.Fact == Done, n.Fact.counts():
 			if n.Command, n.Results = r.Bytes(), wire.ReadList(r, ReadResult); n.Fact != Done {
 				n.readCounts(r, n.Fact)

@@ -32,6 +32,7 @@ const (
 	hasScore                       // 8 bytes
 	hasNode                        // a text
 	hasCleared                     // a frontier
+	hasHold                        // see row_hold.go
 	unknownParts
 )
 
@@ -41,7 +42,7 @@ const maskFollows = 0x80
 func (s *Sibling) mask() mask {
 	return s.tieForm() | flag(s.life != nil, hasLife) | flag(s.base.author != 0, hasAuthor) | flag(s.isOpaque(), hasType) |
 		flag(s.in != membership{}, hasMembership) | flag(s.saw != nil, hasSaw) | flag(s.base.branch != 0, hasBranch) | flag(len(s.shares) > 0, hasShares) |
-		flag(s.base.dated, isDated) | flag(s.score != 0, hasScore) | flag(s.node != nil, hasNode) | flag(s.cleared != nil, hasCleared)
+		flag(s.base.dated, isDated) | flag(s.score != 0, hasScore) | flag(s.node != nil, hasNode) | flag(s.cleared != nil, hasCleared) | flag(s.hold != nil, hasHold)
 }
 
 // flag is a bit if it is to be set, and else 0.
@@ -94,6 +95,9 @@ func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
 	if m&hasCleared != 0 {
 		b = s.cleared.Append(b)
 	}
+	if m&hasHold != 0 {
+		b = c.appendHold(b, s.hold)
+	}
 	return b
 }
 
@@ -140,6 +144,9 @@ func (c *Coder) readOptional(r *wire.Reader) {
 	if m&hasCleared != 0 {
 		s.cleared = new(frontier.Read(r))
 	}
+	if m&hasHold != 0 {
+		s.hold = c.readHold(r)
+	}
 }
 
 // withOptional adds nothing for a part that is absent, and so costs a plain sibling nothing.
@@ -155,6 +162,9 @@ func (d Digest) withOptional(s *Sibling) Digest {
 	}
 	if s.in != (membership{}) {
 		d = d.withMembership(s.in)
+	}
+	if s.hold != nil {
+		d = d.With(s.hold.try.ID).With(s.hold.try.Call)
 	}
 	return d.withShares(s.shares)
 }

@@ -16,19 +16,21 @@ func (s *Sibling) mayBeBare() bool {
 
 // Abridged is a row for an entry of the log.
 func (h *Head) Abridged(row State) State {
-	isLeftOut := func(a Sibling) bool {
-		return a.mayBeBare() && (h.fateOf(&a) == dormant || h.fateOf(&a) == overrun)
+	return row.abridged(func(a *Sibling) bool { return h.fateOf(a) == dormant || h.fateOf(a) == overrun })
+}
+
+func (s State) abridged(leaves func(*Sibling) bool) State {
+	isLeftOut := func(a *Sibling) bool { return a.mayBeBare() && leaves(a) }
+	if !anyOf(s.siblings, isLeftOut) {
+		return s
 	}
-	if !slices.ContainsFunc(row.siblings, isLeftOut) {
-		return row
-	}
-	row.siblings = slices.Clone(row.siblings)
-	for i := range row.siblings {
-		if a := &row.siblings[i]; isLeftOut(*a) {
+	s.siblings = slices.Clone(s.siblings)
+	for i := range s.siblings {
+		if a := &s.siblings[i]; isLeftOut(a) {
 			a.base.value, a.in.bare = nil, true
 		}
 	}
-	return row
+	return s
 }
 
 // hasValueOf reports whether s has the value that a bare cell lacks.

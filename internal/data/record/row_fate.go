@@ -14,6 +14,7 @@ const (
 	rival   fate = iota // it is a tomb, or a cell that shows unless another rival beats it
 	dormant             // its life has ended, and a renewal may bring it back
 	overrun             // the same, but it is a conflict meanwhile
+	onHold              // it waits for a receipt or a release, and is no conflict meanwhile. Only fateInRow gives this
 	beaten              // for good, by another type or a hash's DEL. It is a conflict
 	removed             // for good, by a DEL that had it
 	dropped             // with its life
@@ -51,6 +52,15 @@ func (h *Head) fateOf(a *Sibling) fate {
 		return f
 	}
 	return dormant
+}
+
+// fateInRow is fateOf, with regard to the row's holds.
+func (h *Head) fateInRow(row State, a *Sibling) fate {
+	f := h.fateOf(a)
+	if (f == rival || f == beaten) && row.isHeld(a) {
+		return onHold
+	}
+	return f
 }
 
 // A write that is ahead of the head is a rival: the head that follows it will have it.
@@ -106,7 +116,7 @@ func needed(t Type, rivals State) State {
 	if t == TypeHash {
 		return rivals
 	}
-	return rivals.withoutNeedless(t)
+	return rivals.withoutHeld().withoutNeedless(t)
 }
 
 func (s State) withoutEquals() State {
@@ -152,6 +162,7 @@ type Judgement struct {
 	Value   []byte
 	Shows   bool
 	Lives   []frontier.Dot // the births of its rivals, even if a tomb beats them
+	Held    []frontier.Dot // those of the cells that a release could show, or list
 	Hides   bool           // it has other cells
 	Done    bool           // some of which a Tidy would remove
 	Waits   []frontier.Dot // the births of those that can come back
@@ -164,7 +175,9 @@ func (h *Head) Judge(t Type, row State, births []frontier.Dot) (v Judgement) {
 	v.Lives = births
 	for i := range row.siblings {
 		a := &row.siblings[i]
-		switch f := h.fateOf(a); {
+		switch f := h.fateInRow(row, a); {
+		case f == onHold:
+			v.Held = h.withBirth(v.Held, a)
 		case f.isDone():
 			v.Hides, v.Done = true, true
 		case f == dormant, f == overrun:
@@ -173,17 +186,25 @@ func (h *Head) Judge(t Type, row State, births []frontier.Dot) (v Judgement) {
 				v.Overrun = append(v.Overrun, birth.dot)
 			}
 		case f == rival && a.exists():
-			birth := a.in.birth
-			if a.isOld() {
-				_, adopted := h.placeOf(a)
-				birth = adopted.dot
-			}
-			if !slices.Contains(v.Lives, birth) {
-				v.Lives = append(v.Lives, birth)
+			if v.Lives = h.withBirth(v.Lives, a); !v.Shows && row.hasHold() {
+				v.Held = h.withBirth(v.Held, a)
 			}
 		}
 	}
 	return v
+}
+
+// withBirth adds that of a cell to some, unless they have it.
+func (h *Head) withBirth(births []frontier.Dot, a *Sibling) []frontier.Dot {
+	birth := a.in.birth
+	if a.isOld() {
+		_, adopted := h.placeOf(a)
+		birth = adopted.dot
+	}
+	if slices.Contains(births, birth) {
+		return births
+	}
+	return append(births, birth)
 }
 
 // HasDeleted reports whether a row has only cells that can never show, and that are no conflicts.
@@ -197,7 +218,10 @@ func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	if len(row.siblings) > 1 {
 		lost = append(h.lostToRemovals(t, row, true), h.lostAmongOld(t, row)...)
 	}
-	isLost := func(a *Sibling) bool { return h.fateOf(a) == beaten || h.fateOf(a) == overrun }
+	isLost := func(a *Sibling) bool {
+		f := h.fateInRow(row, a)
+		return f == beaten || f == overrun
+	}
 	for i := range row.siblings {
 		a := &row.siblings[i]
 		if !isLost(a) {

@@ -95,7 +95,7 @@ func (h *Head) Follow(s State, dot frontier.Dot) {
 func (h *Head) tidied(t Type, row State, w Write) (kept, hidden []Sibling) {
 	undecided := h.Undecided(t, row)
 	for i := range row.siblings {
-		if f := h.fateOf(&row.siblings[i]); !f.isDone() && f != spent || f == removed && undecided {
+		if f := h.fateInRow(row, &row.siblings[i]); !f.isDone() && f != spent || f == removed && undecided {
 			kept = append(kept, row.siblings[i])
 			kept[len(kept)-1].base.aged = false
 		}
@@ -125,7 +125,7 @@ func (s State) leaving(w Write, siblings []Sibling) State {
 // Tidy is the write w that rids a row of the cells that are done with, and archives those that are Lost.
 // next is zero if it has none to remove. Neither result shares memory with the row.
 func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
-	if !anyOf(row.siblings, func(a *Sibling) bool { return h.fateOf(a).isDone() }) {
+	if !anyOf(row.siblings, func(a *Sibling) bool { return h.fateInRow(row, a).isDone() }) {
 		hidden = h.lostAt(t, row, w)
 		for i := range hidden {
 			hidden[i].loss.cause = overran
@@ -186,6 +186,9 @@ var typeBytes = []byte{0, 1, 2, 3, 4, 5}
 func (op *Op) Until(rule Timing, time int64) {
 	op.Value = wire.AppendInt([]byte{op.Value[0], byte(rule)}, time)
 }
+
+// OpensTimed reports whether an Open has such a deadline.
+func (op *Op) OpensTimed() bool { return len(op.Value) > 1 }
 
 // Timed is op with that deadline in its own fields, for a host whose clock reads c.
 func (op Op) Timed(c Clock) Op {

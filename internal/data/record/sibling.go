@@ -35,6 +35,7 @@ type Sibling struct {
 	life    *life              // nil unless the cell has had a deadline, a pin, or an earlier life beside it
 	in      membership         // of a row's cell
 	saw     *[]frontier.Dot    // of a row's count from nothing: the row's context when that began. It is never changed in place
+	hold    *hold              // of a blocked pop's tomb; see row_hold.go
 	ties    frontier.Frontier  // see tie.go
 	shares  []share            // see claim.go; sorted
 	score   float64            // 0, unless it has more digits than the tallies; see CountScore

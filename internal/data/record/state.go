@@ -308,9 +308,9 @@ func (s State) heads() (opaque []Sibling) {
 
 // Forked reports whether s may have concurrent writes. If not, all its conflicts are archived.
 func (s State) Forked() bool {
-	rivals := 0
+	rivals, hasHold := 0, s.hasHold()
 	for i := 0; len(s.siblings) > 1 && i < len(s.siblings); i++ {
-		if a := &s.siblings[i]; a.base.exists || !a.isOpaque() {
+		if a := &s.siblings[i]; (a.base.exists || !a.isOpaque()) && !(hasHold && s.isHeld(a)) {
 			rivals++
 		}
 	}

@@ -268,10 +268,12 @@ func (x *islands) Merge(at, from, now int) {
 	x.do(at, now, s.store.Orphans(1<<20)...)
 }
 
-func (x *islands) Cut(at, from, row, now int) {
+func (x *islands) Cut(at, from, row, now int) { x.cutAt(at, from, x.keyOf(row), now) }
+
+func (x *islands) cutAt(at, from int, row []byte, now int) {
 	x.open(at, from)
 	var parcel []record.Entry
-	for _, key := range [][]byte{x.keyOf(row), mergedKey} {
+	for _, key := range [][]byte{row, mergedKey} {
 		if state := x.sites[from].store.State(key); !state.Within(x.sites[at].held) {
 			parcel = append(parcel, record.Entry{Key: key, State: state.Clone()})
 		}

@@ -30,6 +30,9 @@ func (l *lastHead) of(state record.State) *record.Head {
 // Every op on such a key passes here. It leaves the head in s.livingHead.
 func (s *sequencer) overHead(st *step, state record.State) record.State {
 	s.noteReadsOfPart(st, state)
+	if st.op.Cond == record.IfVersion && s.heads.of(state).Type.CanHold() {
+		s.noteRead(st.op.Key)
+	}
 	state = s.withMembers(st, state)
 	if record.Due(s.livingHead.Due(), s.clock.Now) {
 		s.turns.inherit(st.op.Key, state)
@@ -120,6 +123,9 @@ func (s *sequencer) runOnHead(st *step, state record.State, w record.Write) reco
 	if op.Kind == record.Expire && !op.Deletes() {
 		next, hidden := head.Retimed(state, op, w)
 		s.add(op.Key, next, s.unaged(state, hidden))
+		return result
+	}
+	if op.Deletes() && s.removeAroundHolds(st, &head) {
 		return result
 	}
 	next, hidden := s.removed(st, state.Clone(), &head, w)

@@ -361,22 +361,3 @@ func BenchmarkQueue(b *testing.B) {
 		})
 	}
 }
-
-// BenchmarkBlockedPop is that for a pop that blocks, with and without the note of what it takes.
-func BenchmarkBlockedPop(b *testing.B) {
-	for tag, name := range []string{"bare", "noted"} {
-		b.Run(name, func(b *testing.B) {
-			s, job := newSite(1, new(int64(1e12))), fmt.Sprintf("%100d", 0)
-			s.do(pushOf(collection.Right, slices.Repeat([]string{job}, 10)...))
-			push, pop, w, bytes := pushOf(collection.Right, job), popOf(false, 1), collection.Waiter{ID: 1, Epoch: uint64(tag)}, 0
-			query := slices.Clip(pop.Value)
-			s.tag = 1
-			for b.ReportAllocs(); b.Loop(); {
-				w.Call++
-				pop.Value = w.Append(query)
-				bytes += len(s.do(push).Data) + len(s.do(pop).Data)
-			}
-			b.ReportMetric(float64(bytes)/float64(w.Call), "logged-B/op")
-		})
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -99,10 +100,12 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	} else if !record.SameCommand(done.Command, g.op.Value) {
 		v = record.OtherCommand
 	} else if v = record.Unanswered; len(done.Results) == len(steps) {
-		v, s.results = record.Repeated, append(s.results, done.Results...)
-		if len(steps) > 0 && steps[0].op.Kind == record.Remove && !hasFact(notes, record.Resent, done.Time) {
-			s.note(g.op.Key, record.Note{Fact: record.Resent, Time: done.Time})
+		if !s.repeatPop(g.op.Key, notes, done, steps) {
+			s.add(g.op.Key, record.State{}, nil)
+			s.results = append(append(s.results[:at], verdict(record.StillWaiting)), lookedAt(steps)...)
+			return true
 		}
+		v, s.results = record.Repeated, append(s.results, done.Results...)
 	}
 	if s.results[at] = verdict(v); v == record.Ran && s.lacksRoom(steps) {
 		v, s.results[at] = record.StoreFull, record.Result{Number: int64(record.StoreFull), Old: []byte(s.NoRoom)}
@@ -117,9 +120,9 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	for i := range steps {
 		switch st := &steps[i]; v {
 		case record.Ran:
-			s.counting, s.runningID = counting, g.op.Key
+			s.counting = counting
 			s.tellCounting(st)
-			s.counting, s.runningID = nil, nil
+			s.counting = nil
 			s.closeBefore(steps[i+1:])
 		case record.Repeated: // so that the app's node holds the write behind the answer
 			s.add(st.op.Key, s.state(st).Clone(), nil)
@@ -137,6 +140,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		s.results[at] = verdict(record.StillWaiting)
 	}
 	if done, ran := record.DoneBy(g.op, s.results[at:], max(s.stamp, undoneAt+1)); ran && v == record.Ran {
+		collection.MarkPop(&done, len(steps), func(i int) *record.Op { return &steps[i].op })
 		counting.Into(&done, s.builder.Next().Seq)
 		if (len(steps) > 1 || steps[0].op.Kind >= record.Select) && !done.Fits() {
 			return false
@@ -147,34 +151,6 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		s.add(g.op.Key, record.State{}, nil)
 	}
 	return true
-}
-
-func hasFact(notes []record.Note, fact record.Fact, time int64) bool {
-	return slices.ContainsFunc(notes, func(n record.Note) bool { return n.Fact == fact && n.Time == time })
-}
-
-// undoID comes before the members of a pop under an ID go back. It reports false if a repeat has had them, or may have before the ID expired.
-func (s *sequencer) undoID(key []byte) bool {
-	if len(key) == 0 {
-		return true
-	}
-	notes, _ := withoutUndone(s.notes(key))
-	done := record.First(notes, record.Done)
-	if done == nil || hasFact(notes, record.Resent, done.Time) {
-		return false
-	}
-	s.note(key, record.Note{Fact: record.Undone, Time: done.Time})
-	return true
-}
-
-// withoutUndone leaves out the runs of a pop whose members have gone back, and gives the time of the last.
-func withoutUndone(notes []record.Note) (_ []record.Note, last int64) {
-	for _, n := range notes {
-		if n.Fact == record.Undone {
-			last = max(last, n.Time)
-		}
-	}
-	return slices.DeleteFunc(notes, func(n record.Note) bool { return n.Fact == record.Done && last != 0 && n.Time <= last }), last
 }
 
 // tellCounting is tell, and notes what a step under an ID has added to a counter or a stock.
@@ -233,7 +209,7 @@ func (s *sequencer) learn(g record.Op) (_ []record.Note, undoneAt int64) {
 	notes, undoneAt := withoutUndone(s.notes(g.Key))
 	for _, n := range append(record.AppendNotes(nil, g.Match, record.Write{}), s.Roll.Doubts(g.Key)...) {
 		switch {
-		case n.Fact == record.Done && undoneAt != 0 && n.Time <= undoneAt: // it would hide the doubt of a later run
+		case isVoid(notes, &n, undoneAt): // it would hide the doubt of a later run
 		case n.Fact == record.Done:
 			notes = append(notes, n)
 		case n.Fact != record.Doubt || slices.ContainsFunc(notes, func(o record.Note) bool {

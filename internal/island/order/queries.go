@@ -23,8 +23,9 @@ const (
 // A draftIndex is a copy of a store's index, with the pending rows in it. It serves until the batch ends.
 type draftIndex struct {
 	*collection.Index
-	head record.Head // that it goes by
-	next uint64      // the first pending position that it has yet to look at
+	holds *collection.Holds
+	head  record.Head // that it goes by
+	next  uint64      // the first pending position that it has yet to look at
 
 	stored    record.Head // as the store had it
 	partial   bool        // a merge has yet to bring some of the members, or to hide some
@@ -35,8 +36,8 @@ type draftIndex struct {
 func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 	d := s.indexes[string(key)]
 	if d == nil {
-		index, stored, settled := s.store.Members(key)
-		if d = (&draftIndex{index, stored, s.pending.first, stored, !settled, nil}); s.indexes == nil {
+		index, holds, stored, settled := s.store.Indexes(key)
+		if d = (&draftIndex{index, holds, stored, s.pending.first, stored, !settled, nil}); s.indexes == nil {
 			s.indexes = map[string]*draftIndex{}
 		}
 		s.indexes[string(key)] = d
@@ -58,6 +59,8 @@ func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 	for row := range s.pending.rowsOf(key, d.next) {
 		if bytes.HasPrefix(row, prefix) {
 			s.follow(d, head, row, len(prefix))
+		} else if d.holds != nil { // another type has beaten its list, and a release will make a conflict of it
+			d.holds = d.holds.Following(row, s.Latest(row), nil)
 		}
 	}
 	d.head, d.next = *head, s.pending.next
@@ -66,7 +69,9 @@ func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 
 func (s *sequencer) follow(d *draftIndex, head *record.Head, row []byte, nameAt int) {
 	var births [2]frontier.Dot
-	v := head.Judge(head.Type, s.state(&step{op: record.Op{Key: row}}), births[:0])
+	state := s.state(&step{op: record.Op{Key: row}})
+	v := head.Judge(head.Type, state, births[:0])
+	d.holds = d.holds.Following(row, state, v.Held)
 	d.Follow(head.Type, row[nameAt:], v.Value, v.Shows, v.Lives...)
 }
 
@@ -94,6 +99,9 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 		}
 		head := *s.heads.of(state)
 		value, exists := state.Value(nil)
+		if (head.Exists && head.Type.CanHold() || head.MayHideHolds()) && s.draftOf(key, &head).holds != nil {
+			s.noteRead(key)
+		}
 		if v.Exists = exists; !head.Exists {
 			v.ValueBytes = len(value)
 		} else {
@@ -131,10 +139,10 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 func (s *sequencer) runQuery(st *step) record.Result {
 	r := wire.NewReader(st.op.Value)
 	q, waiter, room := collection.ReadQuery(r), collection.ReadWaiter(r), maxMovedBytes
-	if s.add(st.op.Key, s.livingCopy(st), nil); q == nil || r.Done() != nil {
+	if waiter != nil && waiter.Errand != collection.Try && r.Done() == nil {
+		return s.runErrand(st, waiter)
+	} else if s.add(st.op.Key, s.livingCopy(st), nil); q == nil || r.Done() != nil {
 		return record.Result{Status: record.OtherType}
-	} else if waiter != nil && waiter.Errand != collection.Try {
-		return s.runErrand(st, q, waiter)
 	}
 	tells := st.op.Kind == record.Select || st.op.WantOld
 	if tells {
@@ -161,16 +169,13 @@ func (s *sequencer) runQuery(st *step) record.Result {
 	case st.op.Kind == record.Gather && found.Status == collection.OK:
 		result.Status = s.replaceMembers(st, q.Type, found.Members, 0).Status
 	case st.op.Kind == record.Remove && len(found.Members) > 0:
-		if s.writeMembers(st, record.OpenOp(q.Type, st.op.Key, 0), record.Del, found.Members); q.Type == record.TypeList {
+		if s.writeMembers(st, record.OpenOp(q.Type, st.op.Key, 0), record.Del, found.Members, waiter.Holder()); q.Type == record.TypeList {
 			s.opened.event = q.RemovalEvent() - record.RightPushed
 		}
 		s.closeRows()
 		result.Status, s.unmet = record.Applied, st.op.Delta
 	case st.op.Kind == record.Select && len(found.Members) == 0, waiter != nil && waiter.Looks && found.Exists:
 		s.unmet = st.op.Delta
-	}
-	if waiter != nil {
-		s.keepTaken(st, q.Type, waiter, found.Members)
 	}
 	return result
 }
@@ -195,18 +200,19 @@ func (s *sequencer) replaceMembers(st *step, t record.Type, members []collection
 	if deadline != 0 {
 		open.Until(record.At, deadline)
 	}
-	s.writeMembers(st, open, record.Set, members)
+	s.writeMembers(st, open, record.Set, members, record.TryName{})
 	s.closeRows()
 	return record.Result{}
 }
 
-// writeMembers sets or deletes some rows of a step's key, and leaves that open.
-func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, members []collection.Member) {
+// writeMembers sets or deletes some rows of a step's key, and leaves that open. A delete for a try leaves them on hold.
+func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, members []collection.Member, try record.TryName) {
 	if s.turns.late {
 		return
 	}
 	open.Several = st.op.Several || kind != record.Del
 	s.openRows(&step{op: open, writer: st.writer, completed: st.completed})
+	s.opened.holder = try
 	for i := 0; i < len(members) && !s.turns.late && !s.overflows(); i++ {
 		op := record.Op{Kind: kind, Key: record.AppendRowKey(nil, open.Opens(), open.Key, members[i].Name), Value: members[i].RowValue(open.Opens())}
 		if kind == record.Del && open.Opens() == record.TypeList {

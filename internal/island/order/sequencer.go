@@ -42,6 +42,7 @@ type sequencer struct {
 	showing    showing
 	lines      lines
 	counters   largeCounters
+	barred     recent[record.TryName, bool] // see mayTake
 
 	streamEnds   map[string]*streamEnd
 	lanesUntil   time.Duration // see laneTime
@@ -53,7 +54,6 @@ type sequencer struct {
 	ticket, seq uint64              // of the request being run
 	request     []step              // its steps
 	counting    *record.Counting    // what they have added, while those under an ID run
-	runningID   []byte              // the key of that ID
 	unmet       int64               // so many of its next steps stand behind a Require that has failed
 	lastUntil   int                 // its steps before this one are put before no other write; see require
 	told        int                 // see MaxToldBytes
@@ -61,6 +61,7 @@ type sequencer struct {
 	ownRefusal  string              // the words of that; see undoFor
 	awaited     []byte              // see await
 	sawPart     [][]byte            // the keys that it, or its app, may have read without all their rows. It removes none of those unless it is whole
+	readKeys    [][]byte            // see noteRead
 	readTies    frontier.Frontier   // see noteTies
 	streamGave  bool                // an earlier stream of the command being run has given entries
 	moved       int                 // see moveRow
@@ -251,6 +252,7 @@ func (s *sequencer) prefetch() {
 func (s *sequencer) runAll(steps []step) bool {
 	defer s.endWork()
 	clear(s.results)
+	s.readKeys = s.readKeys[:0]
 	s.showing.rows, s.showing.bytes, s.showing.whole = nil, 0, nil
 	s.sawPart = nil
 	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil
@@ -388,7 +390,11 @@ func (s *sequencer) run(st *step) record.Result {
 	s.claim(st)
 	st.op.Absent, st.op.RestsOn = s.absent(&st.op, state), s.restsOn(&st.op)
 	st.op.Under = s.floorFor(&st.op, state)
-	if st.op.On(s.clock); state.HasHead() && s.livingHead.Exists {
+	if st.op.On(s.clock); state.HasHead() && s.takeHeld(st, state) {
+		state = s.living(st)
+		w.Dot = s.builder.Next()
+	}
+	if state.HasHead() && s.livingHead.Exists {
 		return s.runOnHead(st, state, w)
 	}
 	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)
@@ -443,7 +449,9 @@ func (s *sequencer) add(key []byte, state record.State, hidden []record.Sibling)
 		s.pending.add(key, state, dot.Seq)
 	}
 	if s.opened.row.hides && s.opened.row.is(key) {
-		state = s.opened.head.Abridged(state)
+		if state = s.opened.head.Abridged(state); !s.opened.holder.None() {
+			state = state.WithoutValuesOf(s.isCommon)
+		}
 	}
 	if state, hidden = s.ahead.strip(dot, key, state, hidden); s.putsOff(key, state, hidden) {
 		state = record.State{}

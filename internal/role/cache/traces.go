@@ -147,6 +147,7 @@ func (f *Front) noteTraces(now time.Duration, j *job, res *result, seen frontier
 			f.noteTrace(res, key, traceOfRows(f.served.liveIn(reading), seen, lost))
 		case j.ops != nil && j.ops[i].Kind == record.Guard:
 			if done, ran := record.DoneBy(j.ops[i], res.Results[i:], f.MeshTime(now)); ran {
+				collection.MarkPop(&done, int(j.ops[i].Delta), func(n int) *record.Op { return &j.ops[i+1+n] })
 				f.noteTrace(res, key, trace{seen.Minus(f.fallback()), done.Append(nil)})
 			}
 		}

@@ -39,6 +39,7 @@ type expiry struct {
 	droppedClock    droppedClock
 	reordering      reordering
 	tidying         tidying
+	holds           holdSweeps
 
 	// For other goroutines: how far the deadlines' clock is ahead of the boot clock, and the wall clock of that.
 	ahead, wallAhead atomic.Int64

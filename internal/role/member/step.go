@@ -49,7 +49,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	next = n.front.Step(now, n.sentTo, n.hopeless.Load())
 	n.front.Foresee(n.whole() && n.health.Slow() && n.health.LoopGap() > 0) // a save takes a starved keeper several turns
 	next = min(next, n.stepWishes(now))
-	dueAt = min(dueAt, n.stepExpiry(now), n.stepTidying(now), n.stepLives(now), n.stepTending(now), n.stepDroppedClock(now), n.stepReordering(now))
+	dueAt = min(dueAt, n.stepExpiry(now), n.stepTidying(now), n.stepLives(now), n.sweepHolds(now), n.stepTending(now), n.stepDroppedClock(now), n.stepReordering(now))
 	next = min(next, n.stepReclaim(now), n.stepWrites(now))
 	next = min(next, n.stepStock(now), n.stepRetries(now))
 	next = min(next, n.desk.Flush(now))

@@ -34,6 +34,7 @@ type collections struct {
 	awaiting    awaiting
 	unseenMade  uint64 // see UnseenMarkers
 	searches    map[string]*rowSearch
+	holding     btree.Set[string] // the keys that have holds
 
 	coder  record.Coder
 	key    []byte
@@ -46,6 +47,7 @@ type members struct {
 	key   string
 	head  record.Head
 	shown collection.Index
+	holds *collection.Holds
 	ahead []uint32 // rows that have come before their head. They are judged when it changes
 	tip   uint64   // of a stream, when a Tidier last found no work in it
 	// lateChange ends the last change that noteLateRow logged. Until someone may have read that, it stands for further rows too.
@@ -85,7 +87,7 @@ func (m *members) hiddenCount() (n int) {
 func (m *members) suspected() bool { return m != nil && m.extras != nil && m.suspects.Len() > 0 }
 
 func (m *members) bytes() int64 {
-	size := membersBytes + int64(len(m.key)) + m.shown.Bytes()
+	size := membersBytes + int64(len(m.key)) + m.shown.Bytes() + m.holds.Bytes()
 	if m.extras != nil {
 		size += membersBytes + m.suspects.Bytes() + m.buried.Bytes() + m.tidying.bytes()
 		for t := range m.hidden {
@@ -142,7 +144,7 @@ func (s *Store) change(key []byte, edit func(m *members)) *members {
 			m.extras = nil
 		}
 	}
-	if m.extras == nil && m.shown.Len()+len(m.ahead) == 0 && !m.misstated {
+	if m.extras == nil && m.shown.Len()+m.holds.Len()+len(m.ahead) == 0 && !m.misstated {
 		c.removeMembers(m)
 	} else {
 		c.bytes += m.bytes()
@@ -179,7 +181,7 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 	changed, owner := s.states.log.rowChanged, record.Owner(e.Key)
 	hadBuried := false
 	m := s.change(owner, func(m *members) {
-		hadBuried = m.extras != nil && m.buried.Len() > 0
+		hadBuried = m.extras != nil && m.buried.Len() > 0 || m.holds != nil
 		s.noteRow(m, e.Key, state)
 		s.judge(m, row, e.Key, state, changed)
 	})
@@ -226,11 +228,13 @@ func (s *Store) judge(m *members, row int, key []byte, state record.State, chang
 	if m.head.Lacks(state) && state.Shows() {
 		m.ahead = append(m.ahead, uint32(row))
 		s.suspectRow(m, key, state.Forked())
+		c.followHolds(m, key, state, nil)
 		return
 	}
 	t, _, name := record.SplitRowKey(key)
 	v := m.head.Judge(t, state, c.births[:0])
 	c.births = v.Lives
+	c.followHolds(m, key, state, v.Held)
 	listed := c.listed.has(row) && t <= record.TypeSet && m.hiddenCount() == 0 && m.shown.OnlyOf(v.Lives)
 	if c.listed.remove(row); t == m.head.Type {
 		if v.Shows {
@@ -295,6 +299,11 @@ func (s *Store) followHead(m *members, state record.State) {
 			s.judgeAgain(m, []byte(key), false)
 		}
 		m.wake(head, nil)
+	}
+	if change != record.Same && m.holds != nil && head.Since(&old, m.holds.Lives()) >= record.AllGone {
+		for key := range m.holds.Clone().From("") {
+			s.judgeAgain(m, []byte(key), true)
+		}
 	}
 	ahead := m.ahead
 	m.ahead = ahead[:0]
@@ -383,14 +392,20 @@ func (s *Store) Pinned(key []byte) bool {
 	return s.pinned(key)
 }
 
-// Members is a copy of the index of a key, and the head that it goes by. It is not settled while a row is ahead
-// of that head. It takes constant time. Calls must not overlap.
+// Members is Indexes without the holds.
 func (s *Store) Members(key []byte) (_ *collection.Index, _ record.Head, settled bool) {
+	index, _, head, settled := s.Indexes(key)
+	return index, head, settled
+}
+
+// Indexes is a copy of those of a key, and the head that they go by. It is not settled while a row is ahead
+// of that head. It takes constant time. Calls must not overlap.
+func (s *Store) Indexes(key []byte) (_ *collection.Index, _ *collection.Holds, _ record.Head, settled bool) {
 	defer s.mu.read().RUnlock()
 	if m := s.membersOf(key); m != nil {
-		return m.shown.Clone(), m.head, !s.unsettled(m)
+		return m.shown.Clone(), m.holds.Clone(), m.head, !s.unsettled(m)
 	}
-	return new(collection.Index), s.states.state(key).Head(), true
+	return new(collection.Index), nil, s.states.state(key).Head(), true
 }
 
 // Buried lists up to so many rows of a key whose cells have all lost to a tomb.

@@ -137,7 +137,7 @@ func (s *Store) editPacked(m *members, headRow int, rows []joinedRow, state reco
 	for i := range rows {
 		j := &rows[i]
 		t, _, _ := record.SplitRowKey(j.key)
-		if t != head.Type || head.Lacks(j.state) || j.state.Forked() || s.history.mayList(j.key) {
+		if t != head.Type || head.Lacks(j.state) || j.state.Forked() || j.state.HasOpenHold() || s.history.mayList(j.key) {
 			return false
 		}
 		v := head.Judge(t, j.state, c.births[:0])

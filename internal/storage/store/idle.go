@@ -123,14 +123,14 @@ func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontie
 	}
 	var drops []record.Dropped
 	var waits [record.HeldAway + 1]bool
-	shown, needsWord := m.shown.Lives(), m.misstated
+	shown, onHold, needsWord := m.shown.Lives(), m.holds.Lives(), m.misstated
 	forRoll := 0
 	for _, l := range m.head.Lives() {
 		switch hold := holders.Hold(l.Births, l.Notice); {
 		case slices.ContainsFunc(shown, l.Births.Has):
 		case l.Notice == frontier.Dot{}:
 			needsWord = true
-		case m.extras != nil && slices.ContainsFunc(m.buried.Lives(), l.Births.Has): // until that row changes
+		case m.extras != nil && slices.ContainsFunc(m.buried.Lives(), l.Births.Has), slices.ContainsFunc(onHold, l.Births.Has): // until that row changes
 		case hold != record.NotHeld:
 			waits[hold], forRoll = true, forRoll+count(hold == record.HeldHere)
 		case !held.Covers(l.Records): // a node that was written off may yet bring those rows, and some may be conflicts

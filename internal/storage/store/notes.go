@@ -25,6 +25,8 @@ type notes []*shelf
 type shelf struct {
 	*pool
 	end int64 // its stamps are in the minute before this
+	// popped is the part of its bytes that pops have answered with. Those were values, so they count in the store, and use up no IDs.
+	popped int64
 	idling
 	counting
 }
@@ -74,6 +76,7 @@ func (n *notes) add(key []byte, note *record.Sibling, by frontier.Dot, overdue b
 			n.noteCount(p, key, note.Dot.Origin)
 		}
 		p.add(digest, key, note, by)
+		p.popped += int64(note.PoppedBytes())
 		p.overdue = p.overdue && overdue
 	}
 }
@@ -149,13 +152,24 @@ func (s *Store) NoteBytes() (ids, names int64) {
 // Footprint is all the memory that the store takes, with its notes.
 func (s *Store) Footprint() int64 {
 	ids, names := s.NoteBytes()
-	return s.Stats().Bytes + ids + names + s.overdueBytes() + s.takingBytes()
+	return s.Stats().Bytes + ids + names + s.overdueBytes()
 }
 
 func (n notes) bytes() (sum int64) {
 	for _, p := range n {
 		if !p.overdue {
-			sum += p.bytes
+			sum += p.bytes - p.popped
+		}
+	}
+	return sum
+}
+
+// poppedBytes is the memory in copies of what pops have taken.
+func (h *history) poppedBytes() int64 {
+	sum := h.takings.bytes
+	for _, p := range h.ids {
+		if !p.overdue {
+			sum += p.popped
 		}
 	}
 	return sum

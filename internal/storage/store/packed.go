@@ -80,7 +80,7 @@ func (p *packed) rowsUnder(head int) func(yield func(row int) bool) {
 
 // mayPack reports whether m says nothing but that a few rows show.
 func (c *collections) mayPack(m *members) bool {
-	return m.shown.Len() <= mostPacked && m.extras == nil && len(m.ahead) == 0 && !m.misstated && m.head.Exists && m.head.Type != record.TypeStream
+	return m.shown.Len() <= mostPacked && m.extras == nil && m.holds == nil && len(m.ahead) == 0 && !m.misstated && m.head.Exists && m.head.Type != record.TypeStream
 }
 
 // noteUnpacked follows each change of m.

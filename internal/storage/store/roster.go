@@ -17,7 +17,7 @@ const (
 	SampleRows, sampleBytes = 4, 512
 )
 
-// A Roster lists the keys of some rows under a key. It has none of a removed member, and may have one twice.
+// A Roster lists the keys of some rows under a key. It has none of a removed member, unless that is held, and may have one twice.
 type Roster struct {
 	Rows  [][]byte
 	All   bool // if not, they are a sample of the members, or the last entries that the records added to a stream's runs
@@ -43,7 +43,7 @@ func (s *Store) Roster(key []byte, records frontier.Frontier, most int) (r Roste
 		}
 		return room >= 0 && r.Bytes <= most
 	}
-	if (m.shown.Len()+m.hiddenCount()+len(m.ahead))*(len(key)+RowOverhead) <= room && s.eachRow(m, add) {
+	if (m.shown.Len()+m.holds.Len()+m.hiddenCount()+len(m.ahead))*(len(key)+RowOverhead) <= room && s.eachRow(m, add) {
 		r.All = true
 		return r
 	}
@@ -80,6 +80,10 @@ func (s *Store) eachRow(m *members, yield func(row []byte) bool) (more bool) {
 	for t := record.TypeHash; m.extras != nil && t < record.Types; t++ {
 		m.hidden[t].From("")(named(t))
 	}
+	m.holds.From("")(func(row string, _ []record.RowHold) bool {
+		more = more && yield([]byte(row))
+		return more
+	})
 	for _, number := range m.ahead {
 		if row := s.rowUnder(m, nil, number); row != nil {
 			more = more && yield(row)

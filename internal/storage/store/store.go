@@ -224,7 +224,7 @@ func (s *Store) Stats() Stats {
 		Tombstones:  s.states.markerCount(),
 		History:     s.history.entries,
 		Unsealed:    s.history.poolBytes(),
-		Bytes:       s.states.bytes() + s.collections.bytes + s.collections.packed.bytes() + s.history.poolBytes() + s.history.archive.bytes(),
+		Bytes:       s.states.bytes() + s.collections.bytes + s.collections.packed.bytes() + s.history.poolBytes() + s.history.archive.bytes() + s.history.poppedBytes(),
 		Fingerprint: s.states.sum.with(s.history.sum, s.history.orphans.sum),
 	}
 }

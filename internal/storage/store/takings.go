@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -10,7 +12,7 @@ import (
 	"atoll/internal/data/record"
 )
 
-// takings has the last note of each connection's blocked pops; see collection.Taking.
+// takings has the last note of each connection's blocked pops, from disk format 8; see collection.Taking.
 type takings struct {
 	byKey   map[string]taking
 	bytes   int64
@@ -44,7 +46,7 @@ func (ts *takings) add(key []byte, note *record.Sibling, by frontier.Dot) {
 func (ts *takings) expire(now time.Duration, meshTime int64) {
 	if ts.sweepAt != 0 && now >= ts.sweepAt {
 		for key, t := range ts.byKey {
-			if meshTime-t.note.Stamp > collection.TakingKept.Milliseconds() {
+			if meshTime-t.note.Stamp > collection.HoldKept.Milliseconds() {
 				ts.bytes -= t.size()
 				delete(ts.byKey, key)
 			}
@@ -65,24 +67,16 @@ func (ts *takings) entries(have frontier.Frontier) (entries []record.Entry) {
 	return entries
 }
 
-// Taking is the last note under a key of that topic. It holds nothing if there is none.
-func (s *Store) Taking(key []byte) record.Sibling {
+// Taken gives the members of a key's open takings, as collection.HeldMember does. Each has a place, which comes after any row's key.
+func (s *Store) Taken(key []byte) map[string]collection.Member {
 	defer s.mu.read().RUnlock()
-	return s.history.takings.byKey[string(key)].note
-}
-
-// OpenTakings lists the notes whose members may have reached nobody, in no order.
-func (s *Store) OpenTakings() (notes []record.Sibling) {
-	defer s.mu.read().RUnlock()
-	for _, t := range s.history.takings.byKey {
-		if collection.RankOfTaking(&t.note).IsOpen() {
-			notes = append(notes, t.note)
+	members := map[string]collection.Member{}
+	for place, t := range s.history.takings.byKey {
+		if taken := collection.ReadTaking(t.note.Held()); bytes.Equal(taken.Key, key) {
+			for i, m := range taken.Members {
+				members[string(binary.BigEndian.AppendUint32([]byte(place), uint32(i)))] = collection.HeldMember(taken.Type, m, t.note.Write)
+			}
 		}
 	}
-	return notes
-}
-
-func (s *Store) takingBytes() int64 {
-	defer s.mu.read().RUnlock()
-	return s.history.takings.bytes
+	return members
 }

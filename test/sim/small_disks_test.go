@@ -26,7 +26,9 @@ func (b bench) limitDisks(sizes ...int64) {
 				*space.Part(name) += info.Size
 			}
 		}
-		m.Node.Measured(room.Machine{Memory: 1 << 30, Disk: space})
+		if m.Node != nil {
+			m.Node.Measured(room.Machine{Memory: 1 << 30, Disk: space})
+		}
 	}
 	b.After(time.Second, func() { b.limitDisks(sizes...) })
 }

@@ -452,6 +452,7 @@ components:
         unmirrored: {type: boolean, description: "The host or its standby lacks a whole copy, or something that this node holds."}
         unshared_writes: {type: integer, description: "Writes that this node saved alone, and that no other is known to have."}
         store_full: {type: string, description: "Why writes that would grow the store are refused. Absent if they are not."}
+        merge_waits: {type: string, description: "Why this node has no room to take in a merge. Absent if it has."}
         merging: {type: boolean, description: "Another island has joined this one, and this node cannot yet show all of its writes. A cache goes by its keeper's last answer."}
         route: {type: array, items: {type: string}, description: The hops from this node to the host.}
         members: {type: integer, description: How many nodes are reachable.}
@@ -506,7 +507,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, enum: [alone, unshared_writes, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, left_behind, held_off, nodes_unreachable, uncorrected, disk_failed, sites_behind, slow_disk, slow_processor, link_full, writes_queue, slow_nodes, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, far_host, level_held, unmirrored]}
+        code: {type: string, enum: [alone, unshared_writes, no_host, no_keeper, stale, store_full, merge_waits, outgrown, cannot_link, one_copy, sites_unreachable, left_behind, held_off, nodes_unreachable, uncorrected, disk_failed, sites_behind, slow_disk, slow_processor, link_full, writes_queue, slow_nodes, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, far_host, level_held, unmirrored]}
         severity: {type: string, enum: [critical, warning, info]}
         message: {type: string}
         advice: {type: string}

@@ -32,6 +32,8 @@ type Status struct {
 	BehindS int64 `json:"behind_s"`
 	// StoreFull is why writes that would grow the store are refused.
 	StoreFull string `json:"store_full,omitempty"`
+	// MergeWaits is why this node has no room to take in a merge.
+	MergeWaits string `json:"merge_waits,omitempty"`
 	// Outgrown says that this node should keep a copy and is too small to, with no two others that have room in its place. It shows in a warning.
 	Outgrown bool `json:"-"`
 	// Route is the hops from this node to the host, which is the last of them.

@@ -34,10 +34,11 @@ func TestWarnings(t *testing.T) {
 		"commands_failing": func(s *Status) { s.Traffic = Traffic{Reads: Rates{PerS: 9000}, Writes: Rates{PerS: 10, FailedPerS: 1}} },
 		"no_keeper":        func(s *Status) { s.Partial, s.Serving = true, false },
 		"stale":            func(s *Status) { s.Serving = false },
-		"sites_unreachable Cut off from here: camp.":                func(s *Status) { s.Nodes[2].Reachable = false },
-		"nodes_unreachable Unreachable nodes: b.":                   func(s *Status) { s.Nodes[1].Reachable = false },
-		"store_full Writes that add data are refused, since it is.": func(s *Status) { s.StoreFull = "it is" },
-		"disk_failed Cannot write to disk: c.":                      func(s *Status) { s.Nodes[2].DiskFailed = true },
+		"sites_unreachable Cut off from here: camp.":                 func(s *Status) { s.Nodes[2].Reachable = false },
+		"nodes_unreachable Unreachable nodes: b.":                    func(s *Status) { s.Nodes[1].Reachable = false },
+		"store_full Writes that add data are refused, since it is.":  func(s *Status) { s.StoreFull = "it is" },
+		"merge_waits This node lacks the room for a merge: it does.": func(s *Status) { s.MergeWaits = "it does" },
+		"disk_failed Cannot write to disk: c.":                       func(s *Status) { s.Nodes[2].DiskFailed = true },
 		"wrong_clock Wall clocks that differ from the mesh clock: a (57 years behind), b (5 hours ahead), c (70 seconds ahead).": func(s *Status) {
 			s.Nodes[0].ClockErrorS, s.Nodes[1].ClockErrorS, s.Nodes[2].ClockErrorS = -1_800_000_000, 17_999, 70
 		},

@@ -60,6 +60,10 @@ var rules = []rule{
 		func(s *Status) string {
 			return when(s.StoreFull != "", "Writes that add data are refused, since "+s.StoreFull+".")
 		}},
+	{"merge_waits", Degraded, "Delete keys with large values, remove old history, or give this node more room. The merge then goes on by itself.",
+		func(s *Status) string {
+			return when(s.MergeWaits != "", "This node lacks the room for a merge: "+s.MergeWaits+".")
+		}},
 	{"outgrown", Degraded, "Give it more memory, or delete keys. Empty no other keeper's folder until then.",
 		func(s *Status) string {
 			return when(s.Outgrown, "The store is too large for this node, so it keeps no copy, and no two other nodes have room for one.")

@@ -94,6 +94,8 @@ const (
 
 	KindDeposit // package member
 	KindDeposited
+	KindAskCover
+	KindCovered
 
 	KindWish // package fresh
 )

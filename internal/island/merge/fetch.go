@@ -16,6 +16,8 @@ const (
 	retryAfter = 100 * time.Millisecond
 	// applyWithin is how long a whole parcel waits for the batches that it builds on.
 	applyWithin = 3 * time.Second
+	// unfitAfter paces requests for a parcel that had no room. Deletes may shrink it, but each costs its builder an export.
+	unfitAfter = 5 * time.Second
 	// stallAfter is longer than building a parcel, or sending a chunk, should take.
 	stallAfter = 10 * time.Second
 )
@@ -26,10 +28,12 @@ type fetch struct {
 	parcel    *parcel // nil until the peer has named one
 	from      int     // the chunk at which it resumed
 	window    int     // of its want
+	most      int64   // likewise
 	until     int     // the peer sends no chunk from this one on, if there is a window
 	own       bool    // the parcel is for this node's copy
 	ended     bool
 	cancelled bool
+	unfit     bool // the peer's parcel is larger than its want allows
 	heardAt   time.Duration
 	retryAt   time.Duration
 }
@@ -38,7 +42,8 @@ type fetch struct {
 type want struct {
 	lacks, has frontier.Frontier
 	partial    []partial
-	window     int // how many chunks may come before the first credit; 0 for all
+	window     int   // how many chunks may come before the first credit; 0 for all
+	most       int64 // bytes that the asker has room for; 0 for any
 	unhurried  bool
 	rest       *rest // may be nil
 }
@@ -52,14 +57,16 @@ func readPartial(r *wire.Reader) partial { return partial{r.Fixed(), r.Uint()} }
 
 func (w want) encode(l lane) []byte {
 	b := wire.AppendUint(w.has.Append(w.lacks.Append(l.message(wire.KindWant))), uint64(w.window))
-	if b = wire.AppendList(wire.AppendBool(b, w.unhurried), w.partial, partial.append); w.rest != nil {
+	if b = wire.AppendList(wire.AppendBool(wire.AppendInt(b, w.most), w.unhurried), w.partial, partial.append); w.rest != nil {
 		return w.rest.append(b)
 	}
 	return b
 }
 
+func (w want) allows(p *parcel) bool { return w.most == 0 || p.bytes <= w.most }
+
 func readWant(r *wire.Reader) (want, error) {
-	w := want{lacks: frontier.Read(r), has: frontier.Read(r), window: int(r.Uint()), unhurried: r.Bool()}
+	w := want{lacks: frontier.Read(r), has: frontier.Read(r), window: int(r.Uint()), most: r.Int(), unhurried: r.Bool()}
 	if w.partial = wire.ReadList(r, readPartial); r.Len() > 0 {
 		w.rest = readRest(r)
 	}
@@ -104,7 +111,11 @@ func (m *Merger) Fetch(now time.Duration, peer string, lacks frontier.Frontier) 
 		return
 	}
 	has := m.Replica.Accepted().Union(m.Incoming())
-	m.ask(now, peer, want{lacks: lacks, has: has, window: m.Replica.SpoolsPast(), unhurried: m.Unhurried, rest: m.restOf(lacks)}).own = true
+	w := want{lacks: lacks, has: has, window: m.Replica.SpoolsPast(), unhurried: m.Unhurried, rest: m.restOf(lacks)}
+	if m.Replica.FillsGaps() { // or else it is for the neighbours
+		w.most = max(m.Replica.LargestParcel(), 1)
+	}
+	m.ask(now, peer, w).own = true
 }
 
 // ask sends a want, with the parcels of which this node has the start.
@@ -115,7 +126,7 @@ func (m *Merger) ask(now time.Duration, peer string, w want) *fetch {
 		}
 	}
 	slices.SortStableFunc(w.partial, func(a, b partial) int { return cmp.Compare(b.chunks, a.chunks) })
-	f := &fetch{lane: lane{peer: peer}, window: w.window, heardAt: now}
+	f := &fetch{lane: lane{peer: peer}, window: w.window, most: w.most, heardAt: now}
 	for m.fetchIn(f.lane) != nil {
 		f.number++
 	}
@@ -150,15 +161,19 @@ func (m *Merger) beginsAgain(f *fetch) bool {
 // header announces p, whose chunks follow from the given one on.
 func (p *parcel) header(l lane, from int) []byte {
 	b := p.Gives.Append(p.Requires.Append(wire.AppendFixed(l.message(wire.KindParcel), p.id)))
-	return p.appendPast(wire.AppendUint(wire.AppendUint(b, uint64(p.count)), uint64(from)))
+	return p.appendPast(wire.AppendUint(wire.AppendInt(wire.AppendUint(b, uint64(p.count)), p.bytes), uint64(from)))
 }
 
-func (m *Merger) onParcel(f *fetch, r *wire.Reader) error {
-	p := &parcel{id: r.Fixed(), Parcel: replica.Parcel{Requires: frontier.Read(r), Gives: frontier.Read(r)}, count: int(r.Uint()), unapplied: true}
+func (m *Merger) onParcel(now time.Duration, f *fetch, r *wire.Reader) error {
+	p := &parcel{id: r.Fixed(), Parcel: replica.Parcel{Requires: frontier.Read(r), Gives: frontier.Read(r)}, count: int(r.Uint()), bytes: r.Int(), unapplied: true}
 	from := r.Uint()
 	p.readPast(r)
 	if err := r.Done(); err != nil {
 		return err
+	}
+	if f.unfit = f.most > 0 && p.bytes > f.most; f.unfit { // no chunk follows
+		m.Replica.Fits(now, p.bytes)
+		return nil
 	}
 	// Unless the chunks continue what is here, they are ignored.
 	switch known := m.shelved(p.id); {
@@ -189,12 +204,20 @@ func (f *fetch) onChunk(chunk []byte) {
 
 func (m *Merger) endFetch(now time.Duration, f *fetch) {
 	f.ended, f.retryAt = true, now
-	if f.parcel == nil || !f.parcel.whole() || len(f.parcel.Gives) == 0 {
+	if f.unfit {
+		f.retryAt += unfitAfter
+	} else if f.parcel == nil || !f.parcel.whole() || len(f.parcel.Gives) == 0 {
 		f.retryAt += retryAfter
 	}
 	if f.parcel != nil && !f.parcel.whole() {
 		f.parcel.keep(now + keepCut)
 	}
+}
+
+// awaitsCheckpoint reports whether a whole parcel will have room after one.
+func (m *Merger) awaitsCheckpoint(now time.Duration, p *parcel) bool {
+	bytes := p.Bytes()
+	return m.Replica.FillsGaps() && !m.Replica.Fits(now, bytes) && bytes <= m.Replica.LargestParcel()
 }
 
 // apply hands a whole parcel to the replica.
@@ -210,7 +233,7 @@ func (m *Merger) apply(now time.Duration, p *parcel) {
 	case accepted.Covers(p.Gives):
 	case accepted.Covers(p.Requires) && m.Replica.AddParcel(now, p.Parcel):
 		m.Log.Info("merging a parcel", "records", p.Gives.Minus(accepted).Len(), "chunks", p.count)
-	case now < p.applyBy:
+	case now < p.applyBy, accepted.Covers(p.Requires) && m.awaitsCheckpoint(now, p):
 		return
 	}
 	for _, other := range m.shelf {

@@ -80,6 +80,7 @@ type parcel struct {
 	replica.Parcel
 	id    uint64
 	count int
+	bytes int64 // as built, so without those that were lent
 	// spent is how many of its first chunks are not kept. It is then of use only to the transfers under way.
 	spent int
 	continuing
@@ -112,7 +113,7 @@ func (m *Merger) Message(now time.Duration, peer string, kind byte, r *wire.Read
 	}
 	switch f.heardAt = now; kind {
 	case wire.KindParcel:
-		return m.onParcel(f, r)
+		return m.onParcel(now, f, r)
 	case wire.KindChunk:
 		f.onChunk(r.Rest())
 	case wire.KindParcelEnd:

@@ -70,7 +70,7 @@ func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 			return false
 		}
 	}
-	if p := u.parcel; p != nil && u.next >= p.spent { // a peer that the window has left behind asks again
+	if p := u.parcel; p != nil && u.next >= p.spent && u.allows(p) { // a peer that the window has left behind asks again
 		for ; u.next < min(len(p.Chunks), u.until) && m.Links.Queued(u.peer, link.Backlog) < sendAhead && !m.yields(now, u); u.next++ {
 			chunk, ok := m.nextChunk(u)
 			if !ok {
@@ -127,7 +127,7 @@ func (m *Merger) choose(u *upload) bool {
 func (m *Merger) helps(p *parcel, w want) bool {
 	// It will get recent batches by the feed, except those that it expects in the parcel.
 	willHave := w.has.Union(m.Recent().Minus(w.lacks))
-	return (p.whole() || m.arriving(p)) && len(p.Gives.Intersect(w.lacks)) > 0 && willHave.Covers(p.Requires)
+	return (p.whole() || m.arriving(p)) && w.allows(p) && len(p.Gives.Intersect(w.lacks)) > 0 && willHave.Covers(p.Requires)
 }
 
 func (m *Merger) start(u *upload, p *parcel, from int) {
@@ -146,7 +146,7 @@ func (m *Merger) build(u *upload) {
 	m.Log.Info("building a parcel", "for", u.peer, "records", m.Replica.Held().Minus(u.has).Len(), "resumes", begun.chunks)
 	m.Replica.BuildRest(u.has, begun.starts, func(now time.Duration, built replica.Parcel) {
 		m.building = false
-		p := &parcel{Parcel: built, id: m.Rand.Uint64(), count: len(built.Chunks), keepUntil: now + keepFinished}
+		p := &parcel{Parcel: built, id: m.Rand.Uint64(), count: len(built.Chunks), bytes: built.Bytes(), keepUntil: now + keepFinished}
 		if begun.chunks > 0 && len(built.Gives) > 0 {
 			p.follow(begun)
 		}

@@ -1,13 +1,12 @@
 package room
 
 import (
-	"math"
+	"fmt"
 
 	"atoll/internal/storage/disk"
+	"atoll/internal/storage/replica"
 )
 
-// Only a checkpoint gives a disk's room back, so the next one must always fit. The store's limit goes by a guess
-// of its size. The logs' limit goes by the most that it can be, and holds whatever is written.
 const (
 	// diskMargin is for what no figure here counts, and for other programs' files between two measures.
 	diskMargin = 32 << 20
@@ -21,107 +20,95 @@ const (
 	takesOnlyDeletes = -2
 )
 
-func margin(d disk.Space) int64 { return min(diskMargin, d.Total/8+disk.Redundancy) }
-
-// Wrote brings the last measure up to date with the folder's own count of its files, since a second's writes can fill a disk.
-// saved is the store's size at its last checkpoint, without history, or 0 if that is not known.
-func (g *Gauge) Wrote(files disk.Space, saved, size int64) {
-	d := g.machine.Disk
-	if files.Checkpoint == d.Checkpoint {
-		files.Logs = max(files.Logs, d.Logs)
-	}
-	files.Total, files.Free = d.Total, d.Usable()-files.Checkpoint-files.Logs-max(0, files.History-d.History)
-	g.saved = saved
-	g.judgeDisk(files, size)
+func margin(d disk.Space) int64 {
+	return min(max(diskMargin, d.Usable()/32), d.Total/8+disk.Redundancy)
 }
 
-func (g *Gauge) judgeDisk(d disk.Space, size int64) {
-	keys := size - g.Unsealed
+// Wrote brings the last measure up to date with the folder's own count of its files, since a second's writes can fill a disk.
+func (g *Gauge) Wrote(files replica.Files, size int64) {
+	d, keys := g.machine.Disk, size-g.Unsealed
+	free := d.Usable() - files.Checkpoint - files.Logs - max(0, files.History-d.History)
+	d = disk.Space{Total: d.Total, Free: free, Checkpoint: files.Checkpoint, Logs: files.Logs, History: files.History}
 	if d.Checkpoint != g.disk.Checkpoint { // any of the logs may be growth since
-		g.base = max(d.Checkpoint, keys-d.Logs)
+		g.base = max(d.Checkpoint-parities(files.Parts), keys-d.Logs)
 	}
-	g.disk = d
-	switch cramped := d.Free < g.largestCheckpoint(size); {
+	g.disk, g.files = d, files
+	next := g.plan(size)
+	switch cramped := d.Free < next.need(); {
 	case d.Total == 0:
-	case cramped && d.Free < margin(d):
+	case cramped && d.Free < margin(d), next.parts > 0 && g.slack(g.nextCheckpoint(size)+g.Unsealed) < reserve(d)*3/2:
 		g.own.Disk = takesOnlyDeletes
 	case cramped, keys > g.checkpointLimit() && d.Checkpoint > g.checkpointLimit()/10*9:
 		g.own.Disk = takesNoValues
 	default:
-		// The last checkpoint, the next, and as much again in logs. History is written once.
-		spare := d.Usable() - margin(d) - g.Unsealed - 3*g.nextCheckpoint(size)
-		g.own.Disk = settle(g.own.Disk, min(max(1, size-g.Notes+spare/3), ampleDisk))
+		g.own.Disk = settle(g.own.Disk, g.diskLimit(size))
 	}
 }
 
-// nextCheckpoint assumes that no growth since the last one compresses.
+// diskLimit leaves room for the store, for another as large that merges with it, and for that one's parcel. History is written once.
+func (g *Gauge) diskLimit(size int64) int64 {
+	spare := g.disk.Usable() - margin(g.disk) - g.Unsealed - 3*g.nextCheckpoint(size)
+	return min(max(1, size-g.Notes+spare/3), ampleDisk)
+}
+
+// nextCheckpoint is a guess, without its parities. It assumes that no growth since the last one compresses.
 func (g *Gauge) nextCheckpoint(size int64) int64 {
 	if size -= g.Unsealed; g.disk.Checkpoint == 0 {
 		return size
 	}
-	return min(size, g.disk.Checkpoint+max(0, size-g.base))
+	return min(size, g.lastCheckpoint()+min(max(0, size-g.base), g.disk.Logs))
 }
 
-// largestCheckpoint assumes that of overwrites too, and includes the history that it seals.
-func (g *Gauge) largestCheckpoint(size int64) int64 { return min(size, g.disk.Checkpoint+g.disk.Logs) }
+func (g *Gauge) lastCheckpoint() int64 { return max(0, g.disk.Checkpoint-parities(g.files.Parts)) }
 
-// checkpointLimit is the size at which two checkpoints still leave room for the writes that are under way.
+// checkpointLimit is the size past which values that compress worse may not replace others.
 func (g *Gauge) checkpointLimit() int64 { return (g.disk.Usable() - margin(g.disk)/2) / 12 * 5 }
+
+// shrunk reports whether deletes have made the store smaller since its last checkpoint.
+func (g *Gauge) shrunk(size int64) bool { return size-g.Unsealed < g.files.Saved-g.files.Saved/32 }
 
 // WantsCheckpoint reports whether one may give a store of this size more room: by moving history out of memory, by showing
 // how well its growth compresses, or by leaving out what has been deleted. Refused writes fill no log, so nothing else would start it.
 func (g *Gauge) WantsCheckpoint(size int64) bool {
-	d, next, keys := g.disk, g.nextCheckpoint(size), size-g.Unsealed
-	guessed, left, shrunk := next-d.Checkpoint, g.own.Disk-(size-g.Notes), keys < g.saved-g.saved/32
-	if shrunk {
-		next = min(next, int64(float64(d.Checkpoint)*float64(keys)/float64(g.saved)))
-	}
+	d, f := g.disk, g.files
+	guessed, left := g.nextCheckpoint(size)-g.lastCheckpoint(), g.own.Disk-(size-g.Notes)
 	switch {
 	case d.Total == 0:
-	case d.Free < next:
-		return false
-	case guessed > max(left, size/16, grain), shrunk && left < size/16, g.own.Disk < 0 && (g.saved == 0 || d.Free < g.largestCheckpoint(size)):
+	case guessed > max(left, size/16, grain), g.shrunk(size) && left < size/16, g.own.Disk < 0 && f.Saved == 0:
+		return true
+	case f.Unfit > 0 && g.checkpointHelps(size) && (f.Unfit <= g.parcelRoom(size).AfterCheckpoint || g.shrunk(size) || d.Logs > d.Checkpoint/8):
 		return true
 	}
 	return g.Unsealed > max(g.own.Memory/8, grain)
 }
 
-// SmallDisk reports whether checkpoints that are not compressed would soon limit a store of this size.
-func (g *Gauge) SmallDisk(size int64) bool {
-	return g.disk.Total > 0 && g.disk.Usable()-diskMargin < 4*size
-}
-
-// RoomToSpool reports whether the disk could take a merge with the largest member's store, and a second copy of its parcels.
-func (g *Gauge) RoomToSpool(size int64) bool { return !g.SmallDisk(size + g.largest) }
-
-// RoomToTrim is how large a copy of the history fits beside the next checkpoint.
-func (g *Gauge) RoomToTrim(size int64) int64 {
-	if g.disk.Total == 0 {
-		return math.MaxInt64
-	}
-	return max(1, g.disk.Free-g.largestCheckpoint(size)-margin(g.disk)/2)
-}
-
-// LogRoom is how much logs and parcels may hold before they would crowd out the checkpoint that replaces them, or
-// make it too large, and how much should start it. There are no such limits once that is too late, since each try may fill the disk.
-func (g *Gauge) LogRoom(size int64) (soon, most int64) {
-	d := g.disk
-	if d.Total == 0 || d.Free < g.largestCheckpoint(size) {
-		return math.MaxInt64, math.MaxInt64
-	}
-	fit := func(usable int64) int64 { return max(usable-d.Checkpoint-size, usable/2-d.Checkpoint) }
-	most = max(fit(d.Usable()-margin(d)), fit(d.Usable())/2)
-	if limit := g.checkpointLimit(); size-g.Unsealed > limit {
-		most = min(most, max(limit-d.Checkpoint, limit/16))
-	}
-	most = max(most, grain)
-	return most / 2, most
-}
-
-// diskIsTooSmall reports whether the node's own files have left no room for a checkpoint, on a disk that sets no limit for its island. Soon the copy
-// could not even log the deletes that would make room, so it must go. The node takes a new one once the store would fit.
+// diskIsTooSmall reports whether the node's own files have left no room to work in, on a disk that sets no limit for its island.
+// The copy must then go. The node takes a new one once the store would fit.
 func (g *Gauge) diskIsTooSmall(size int64) bool {
 	d := g.disk
-	filled := d.Total > 0 && d.Free < g.largestCheckpoint(size) && d.Checkpoint+d.Logs+d.History > d.Total/2
-	return filled && g.Relieved() || g.noDisk && g.largest >= g.own.Disk
+	filled := (g.own.Disk == takesOnlyDeletes || d.Free < g.plan(size).need()) && d.Checkpoint+d.Logs+d.History > d.Total/2
+	relieved := g.Relieved() && g.roomier(g.holdersDisks[1], size)
+	return d.Total > 0 && relieved && (filled || g.MergeWaits(size) != "") || g.noDisk && g.largest >= g.own.Disk
+}
+
+// roomier reports whether a disk with this limit is clearly larger. Equal disks fill together, though a merge reaches one first.
+func (g *Gauge) roomier(limit, size int64) bool { return limit/5*4 > g.diskLimit(size) }
+
+// Outdone reports whether another keeper would make the better host for a merge that waits here.
+func (g *Gauge) Outdone(size int64) bool {
+	return g.MergeWaits(size) != "" && (g.largest > size+size/4 || g.roomier(g.holdersDisks[0], size))
+}
+
+// MergeWaits is why a store of this size cannot take in a merge, or "".
+func (g *Gauge) MergeWaits(size int64) string {
+	if g.files.Unfit == 0 {
+		return ""
+	}
+	room := g.parcelRoom(size)
+	most := max(room.Now, room.AfterCheckpoint, room.ByRewrite, 0)
+	if g.files.Unfit <= most {
+		return ""
+	}
+	return fmt.Sprintf("a merge brings %d MiB, and the disk has room for %d MiB of it beside %d MiB of keys and %d MiB of history",
+		g.files.Unfit>>20+1, most>>20, g.disk.Checkpoint>>20, g.disk.History>>20)
 }

@@ -11,6 +11,7 @@ import (
 	"atoll/internal/island/order"
 	"atoll/internal/mesh/view"
 	"atoll/internal/storage/disk"
+	"atoll/internal/storage/replica"
 )
 
 const (
@@ -53,28 +54,29 @@ type Gauge struct {
 
 	machine  Machine
 	disk     disk.Space // the machine's, with what has been written since
-	base     int64      // the least that the store's size can have been at the last checkpoint
-	lastRoom int64      // for all the folder's files, by the last measure
-	noDisk   bool       // see diskIsTooSmall
-	saved    int64      // see Wrote
+	files    replica.Files
+	base     int64 // the least that the store's size can have been at the last checkpoint
+	lastRoom int64 // for all the folder's files, by the last measure
+	noDisk   bool  // see diskIsTooSmall
 	own      view.Room
 
-	limit    int64
-	node     string // whose limit that is
-	resource string
-	noteRoom int64
-	largest  int64 // of the members' copies
-	holders  int   // other members that have a whole copy, and room for the largest
+	limit        int64
+	node         string // whose limit that is
+	resource     string
+	noteRoom     int64
+	largest      int64    // of the members' copies
+	keepers      int      // other members that have a whole copy
+	holders      int      // those of them that have room for the largest
+	holdersDisks [2]int64 // the two highest limits of their disks
 }
 
-// Measured takes new figures, at a store of this size.
-func (g *Gauge) Measured(m Machine, size int64) {
+// Measured takes new figures. Those of the disk count from the next Wrote.
+func (g *Gauge) Measured(m Machine) {
 	// A file that is being removed is neither listed nor free. So room is lost only once two measures lack it.
 	room := m.Disk.Usable() + m.Disk.History
 	m.Disk.Free += max(0, g.lastRoom-room)
 	g.machine, g.lastRoom = m, room
 	g.own.Memory = settle(g.own.Memory, m.memoryLimit())
-	g.judgeDisk(m.Disk, size)
 }
 
 // settle keeps a figure of the advert until the truth is a sixteenth away.
@@ -95,7 +97,7 @@ func limits(m *view.Advert) bool {
 // SetView finds the island's limit. Every keeper's memory counts, since one that runs out crashes. A full disk
 // costs only its own node, so disks count only while fewer than two, a host's and a standby's, have more room.
 func (g *Gauge) SetView(v *view.View) {
-	g.limit, g.largest, g.holders = math.MaxInt64, 0, 0
+	g.limit, g.largest, g.keepers, g.holders, g.holdersDisks = math.MaxInt64, 0, 0, 0, [2]int64{}
 	for _, m := range v.Core {
 		g.largest = max(g.largest, m.Room.Stored)
 		if r := m.Room; limits(m) && r.Memory < g.limit {
@@ -114,8 +116,11 @@ func (g *Gauge) SetView(v *view.View) {
 		g.limit, g.node, g.resource = diskRoom(second), second.ID, "disk"
 	}
 	for _, m := range v.Core {
-		if m.ID != v.Self.ID && !m.Cache && m.DiskOK && m.Standing >= view.Owing && m.Room.Disk >= 0 && holds(m.Room, g.largest) {
-			g.holders++
+		if m.ID != v.Self.ID && !m.Cache && m.DiskOK && m.Standing >= view.Owing {
+			if g.keepers++; m.Room.Disk >= 0 && holds(m.Room, g.largest) {
+				best, room := g.holdersDisks, m.Room.Disk
+				g.holders, g.holdersDisks = g.holders+1, [2]int64{max(best[0], room), max(best[1], min(best[0], room))}
+			}
 		}
 	}
 }
@@ -155,6 +160,17 @@ func (g *Gauge) Relieved() bool { return g.holders >= 2 }
 // NoteRoom is how much the IDs may take beside the keys: as much as those, on the smallest keeper.
 func (g *Gauge) NoteRoom() int64 { return g.noteRoom }
 
+// OnlyDeletes reports whether the island's disks have room for nothing else.
+func (g *Gauge) OnlyDeletes() bool { return g.limit <= takesOnlyDeletes }
+
+// RoomForNewIDs is NoteRoom, or next to none if the disks have room only for deletes. A delete under an ID can add more than it frees.
+func (g *Gauge) RoomForNewIDs() int64 {
+	if g.OnlyDeletes() {
+		return min(g.noteRoom, 4*grain)
+	}
+	return g.noteRoom
+}
+
 // Refusal is why a store of this size may not grow, or "".
 func (g *Gauge) Refusal(size int64) string {
 	counted := size - g.Notes
@@ -174,7 +190,7 @@ func (g *Gauge) Refusal(size int64) string {
 // Shortage is how far a store of this size is past its limit, if it has a Refusal.
 func (g *Gauge) Shortage(size int64) order.Shortage {
 	switch {
-	case g.limit <= takesOnlyDeletes:
+	case g.OnlyDeletes():
 		return order.OnlyDeletes
 	case g.limit == takesNoValues:
 		return order.NoValues

@@ -5,8 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"atoll/internal/island/order"
 	"atoll/internal/mesh/view"
 	"atoll/internal/storage/disk"
+	"atoll/internal/storage/replica"
 )
 
 const mib = 1 << 20
@@ -39,65 +41,124 @@ func TestALoneNodesOwnDiskSetsItsLimit(t *testing.T) {
 	}
 }
 
-// A model of a folder: values that do not compress are written until they are refused, and then written over.
+// A folder is a model of a node's files, on a disk of their own.
+type folder struct {
+	Gauge
+	replica.Files
+	t           *testing.T
+	total, size int64
+	checkpoints int
+}
+
+// weigh gives the budget, in an island of equal disks.
+func (f *folder) weigh() replica.Budget {
+	f.Measured(Machine{Memory: 1 << 40, Disk: disk.Space{Total: f.total, Free: f.total - f.Checkpoint - f.Logs, Checkpoint: f.Checkpoint, Logs: f.Logs}})
+	f.Wrote(f.Files, f.size)
+	own := f.Own(f.size, true, true)
+	f.SetView(island(own, own))
+	return f.Budget(f.size)
+}
+
+func (f *folder) checkpoint(parts int, keys int64) {
+	f.t.Helper()
+	next := keys + parities(parts)
+	beside := next
+	if parts > 0 {
+		beside = max(0, next-f.InParts) + min(next, f.InParts)/int64(parts)
+	}
+	if f.Checkpoint+f.Logs+beside > f.total {
+		f.t.Fatalf("no room for a checkpoint of %d in %d parts, in %+v of %d", keys, parts, f.Files, f.total)
+	}
+	if f.Files = (replica.Files{Checkpoint: next, Parts: parts, Saved: f.size}); parts > 0 {
+		f.InParts = next
+	}
+	f.checkpoints++
+}
+
+// log writes as late a checkpoint as the budget allows, of values that do not compress.
+func (f *folder) log(bytes int64) {
+	f.t.Helper()
+	b := f.weigh()
+	if b.Cramped {
+		f.t.Fatalf("%+v leaves %d cramped", f.Files, f.total)
+	}
+	if f.Logs += bytes; f.Logs > min(b.Most, max(32*mib, f.Checkpoint)*3/2) {
+		f.checkpoint(b.Parts, f.size)
+	}
+}
+
+// fill writes until that is refused, and then writes over the values.
+func (f *folder) fill() {
+	f.t.Helper()
+	for range 2000 {
+		if f.weigh(); f.Refusal(f.size) == "" {
+			f.size += f.total / 1000
+		}
+		f.log(f.total / 1000)
+	}
+}
+
 func TestADiskNeverFillsWithAStoresOwnWrites(t *testing.T) {
 	for _, total := range []int64{16 * mib, 128 * mib, 4000 * mib} {
-		var g Gauge
-		var size int64
-		d, write := disk.Space{Total: total}, total/200
-		for range 2000 {
-			d.Free = total - d.Checkpoint - d.Logs
-			g.Measured(Machine{Memory: 1 << 40, Disk: d}, size)
-			own := g.Own(size, true, true)
-			if g.SetView(island(own, own)); g.Refusal(size) == "" {
-				size += write
-			}
-			_, most := g.LogRoom(size)
-			if d.Logs += write; d.Logs > min(most, max(32*mib, d.Checkpoint)*3/2) {
-				if d.Checkpoint+d.Logs+size > total {
-					t.Fatalf("no room for a checkpoint of %d in %+v", size, d)
-				}
-				d.Checkpoint, d.Logs = size, 0
-			}
+		f := folder{t: t, total: total}
+		if f.fill(); f.size < total/5 {
+			t.Errorf("a disk of %d took only %d", total, f.size)
 		}
-		if size < total/5 {
-			t.Errorf("a disk of %d took only %d", total, size)
+	}
+}
+
+func TestTwoFullIslandsMergeAndDeleteWithNoRewrite(t *testing.T) {
+	for _, total := range []int64{128 * mib, 300 * mib, 768 * mib, 4000 * mib, 100_000 * mib} {
+		f := folder{t: t, total: total}
+		f.fill()
+		parcel := f.size / 100 * 97
+		f.Unfit = parcel
+		if b := f.weigh(); b.Parcel.Now < parcel && f.WantsCheckpoint(f.size) {
+			f.checkpoint(b.Parts, parcel)
+		}
+		if room := f.weigh().Parcel; room.Now < parcel {
+			t.Fatalf("a disk of %d has %+v for a parcel of %d", total, room, parcel)
+		}
+		f.Unfit, f.size, f.Logs = 0, 2*parcel, f.Logs+parcel
+		for range 3000 { // of deletes that free nothing yet
+			f.log(total / 1000)
+		}
+		if f.weigh(); f.Shortage(f.size) != order.NoValues {
+			t.Errorf("on a disk of %d the shortage is %d", total, f.Shortage(f.size))
+		}
+		f.Unfit = parcel
+		if f.weigh(); !strings.Contains(f.MergeWaits(f.size), "a merge brings") {
+			t.Errorf("a disk of %d takes a third island", total)
 		}
 	}
 }
 
 func TestAStoreThatCompressesFillsItsDiskWithNoRewriting(t *testing.T) {
-	var g Gauge
-	var size int64
-	d, checkpoints := disk.Space{Total: 100 * mib}, 0
+	f := folder{t: t, total: 100 * mib}
 	for range 1000 {
-		d.Free = d.Total - d.Checkpoint - d.Logs
-		if g.Measured(Machine{Memory: 1 << 40, Disk: d}, size); g.WantsCheckpoint(size) {
-			d.Checkpoint, d.Logs = size/2, 0
-			checkpoints++
-			continue
-		}
-		own := g.Own(size, true, true)
-		if g.SetView(island(own, own)); g.Refusal(size) == "" {
-			size, d.Logs = size+mib/4, d.Logs+mib/8
+		if b := f.weigh(); f.WantsCheckpoint(f.size) {
+			f.checkpoint(b.Parts, f.size/2)
+		} else if f.Refusal(f.size) == "" {
+			f.size, f.Logs = f.size+mib/4, f.Logs+mib/8
 		}
 	}
-	if size < 50*mib || checkpoints > 10 {
-		t.Errorf("it took %d MiB, with %d checkpoints", size/mib, checkpoints)
+	if f.size < 50*mib || f.checkpoints > 10 {
+		t.Errorf("it took %d MiB, with %d checkpoints", f.size/mib, f.checkpoints)
 	}
 }
 
-func TestNoCheckpointIsHurriedThatCannotFit(t *testing.T) {
+func TestNoCheckpointIsTriedOnADiskThatAnotherProgramHasFilled(t *testing.T) {
 	var g Gauge
-	g.Measured(Machine{Disk: disk.Space{Total: 100 * mib, Free: mib, Checkpoint: 10 * mib, Logs: 5 * mib}}, 10*mib)
-	if got, _ := g.LogRoom(10 * mib); got != math.MaxInt64 {
-		t.Errorf("a checkpoint is due at %d", got)
+	g.Measured(Machine{Disk: disk.Space{Total: 100 * mib, Free: mib, Checkpoint: 10 * mib, Logs: 5 * mib}})
+	g.Wrote(replica.Files{Checkpoint: 10 * mib, Logs: 5 * mib}, 10*mib)
+	if b := g.Budget(10 * mib); !b.Cramped || b.MayRewrite || b.Most != math.MaxInt64 {
+		t.Errorf("the budget is %+v", b)
 	}
 }
 
 func TestAWholeCopyGivesWayOnlyToTwoThatHaveRoom(t *testing.T) {
 	var g Gauge
-	g.Measured(Machine{Store: mib}, 0)
+	g.Measured(Machine{Store: mib})
 	small, large := view.Room{Memory: mib, Stored: 10 * mib}, view.Room{Memory: 10 * mib, Stored: 10 * mib}
 	if g.SetView(island(small, small, large)); g.Own(10*mib, true, true).Outgrown {
 		t.Error("it gives way to one")

@@ -25,7 +25,7 @@ type shedding struct {
 // reviewLosers begins a pass if that is worth its records. It is called about once a second.
 func (n *Node) reviewLosers(now time.Duration) {
 	s, own := &n.ageing.shedding, n.replica.Store()
-	if !n.tidies() || !n.hasMerged() || n.awaitsLosers() {
+	if !n.tidies() || n.room.gauge.OnlyDeletes() || !n.hasMerged() || n.awaitsLosers() {
 		s.busyAt = now
 	}
 	if !own.HasForked() || now-max(s.busyAt, n.expiry.mergedAt, n.followedAt) < shedAfter {

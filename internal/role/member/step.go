@@ -144,7 +144,7 @@ func sameSlice[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 |
 
 func (n *Node) announce(now time.Duration) {
 	standing := n.stepHealth(now)
-	if n.missedFreeing(now) || n.standsDown() {
+	if n.missedFreeing(now) || n.standsDown() || n.room.outdone {
 		standing = min(standing, view.Lapsed)
 	}
 	leaving := n.retiring && !n.draining(now)

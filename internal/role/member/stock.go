@@ -81,6 +81,10 @@ func (n *Node) toNode(now time.Duration, hops []string, msg []byte) error {
 		return n.holder.OnSettled(wire.NewReader(msg[1:]))
 	case msg[0] == wire.KindBaton:
 		return n.elector.OnBaton(wire.NewReader(msg[1:]))
+	case msg[0] == wire.KindAskCover:
+		return n.onAskCover(wire.NewReader(msg[1:]))
+	case msg[0] == wire.KindCovered:
+		return n.onCovered(wire.NewReader(msg[1:]))
 	case msg[0] == wire.KindDeposit:
 		return n.onDeposit(wire.NewReader(msg[1:]))
 	case msg[0] == wire.KindDeposited:

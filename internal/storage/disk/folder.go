@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,17 +14,18 @@ type Kind string
 
 // Files of every kind but Meta and Spare are numbered from 1. Checkpoint n holds all
 // that the logs before log n do, apart from the tail. History n was begun for
-// checkpoint n, and later checkpoints add to it.
+// checkpoint n, and later checkpoints add to it. A checkpoint may keep its keys in parts 1 to n.
 const (
 	Meta       Kind = "meta"
 	Spare      Kind = "meta.spare"
 	Log        Kind = "log"
 	Parcel     Kind = "parcel"
 	Checkpoint Kind = "checkpoint"
+	Part       Kind = "part"
 	History    Kind = "history"
 )
 
-var kinds = []Kind{Meta, Spare, Log, Parcel, Checkpoint, History}
+var kinds = []Kind{Meta, Spare, Log, Parcel, Checkpoint, Part, History}
 
 // A Name names one file.
 type Name struct {
@@ -136,16 +138,28 @@ func (f Folder) RemoveDrafts() {
 	}
 }
 
-// RemoveHistories removes the history files from a number on, which no checkpoint may name.
-func (f Folder) RemoveHistories(first uint64) {
-	files, _ := f.Files() // failing that, or a removal, a later Sweep will
-	for _, number := range files[History] {
-		if name := (Name{History, number}); number >= first {
+// remove takes away the files of a kind whose numbers are from first up to end.
+func (f Folder) remove(kind Kind, first, end uint64) error {
+	files, err := f.Files()
+	for _, number := range files[kind] {
+		if name := (Name{kind, number}); first <= number && number < end {
 			f.Inventory.forget(name)
-			_ = f.FS.Remove(name.String())
+			err = errors.Join(err, f.FS.Remove(name.String()))
 		}
 	}
+	return err
 }
+
+// RemoveHistories removes the history files from a number on, which no checkpoint may name.
+func (f Folder) RemoveHistories(first uint64) {
+	_ = f.remove(History, first, math.MaxUint64) // failing that, a later Sweep will
+}
+
+// RemoveParts removes all but the first so many.
+func (f Folder) RemoveParts(keep int) error { return f.remove(Part, uint64(keep)+1, math.MaxUint64) }
+
+// RemoveBefore removes the files of a kind below a number, though nothing replaces them yet.
+func (f Folder) RemoveBefore(kind Kind, end uint64) error { return f.remove(kind, 0, end) }
 
 // Sweep removes the logs and checkpoints that a durable checkpoint replaces,
 // and the parcels and history files before the first ones. Those

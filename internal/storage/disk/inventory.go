@@ -18,6 +18,7 @@ var ErrLost = errors.New("was removed, replaced or cut short")
 type Inventory struct {
 	mu    sync.Mutex
 	files map[Name]*Info // a new pointer for each change
+	bytes map[Kind]int64 // their sizes
 	// unopened are files that the file system would not open. No start needs them, and they may yet hold data.
 	unopened []string
 	// spareWhole is set while the last write of the spare is known to have ended well.
@@ -62,10 +63,39 @@ func (v *Inventory) put(name Name, info Info) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.setLocked(name, &info)
+}
+
+// setLocked takes nil for a file that has gone.
+func (v *Inventory) setLocked(name Name, info *Info) {
 	if v.files == nil {
-		v.files = map[Name]*Info{}
+		v.files, v.bytes = map[Name]*Info{}, map[Kind]int64{}
 	}
-	v.files[name] = &info
+	if old := v.files[name]; old != nil {
+		v.bytes[name.Kind] -= old.Size
+	}
+	if delete(v.files, name); info != nil {
+		v.files[name] = info
+		v.bytes[name.Kind] += info.Size
+	}
+}
+
+// Bytes adds up the files of some kinds.
+func (v *Inventory) Bytes(kinds ...Kind) (bytes int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, kind := range kinds {
+		bytes += v.bytes[kind]
+	}
+	return bytes
+}
+
+// Size is that of one file, or 0.
+func (v *Inventory) Size(name Name) int64 {
+	if info := v.get(name); info != nil {
+		return info.Size
+	}
+	return 0
 }
 
 func (v *Inventory) grow(name Name, size int64) {
@@ -75,7 +105,7 @@ func (v *Inventory) grow(name Name, size int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if old := v.files[name]; old != nil && old.Size < size {
-		v.files[name] = &Info{old.Device, old.Inode, size}
+		v.setLocked(name, &Info{old.Device, old.Inode, size})
 	}
 }
 
@@ -86,7 +116,7 @@ func (v *Inventory) forget(name Name) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	delete(v.files, name)
+	v.setLocked(name, nil)
 }
 
 func (v *Inventory) get(name Name) *Info {
@@ -158,7 +188,7 @@ func (v *Inventory) strike(name Name, was *Info) bool {
 	if v.files[name] != was {
 		return false
 	}
-	delete(v.files, name)
+	v.setLocked(name, nil)
 	return true
 }
 

@@ -26,7 +26,7 @@ const stepBytes = 512 << 10
 // A Claim says what the chunks of a parcel or checkpoint add, and to whom.
 type Claim struct {
 	Requires, Gives frontier.Frontier
-	History         []byte // the part of the history file that belongs with the chunks, if any
+	History         []byte // the part of the history file that belongs with the chunks, if any; in a Part, how many there are
 }
 
 // A Source passes chunks to emit. It returns an upper bound of the records in
@@ -109,7 +109,8 @@ type ParcelFile struct {
 	Seen frontier.Frontier // as the Source returned it
 	Size int64             // of the frames
 	// Mended says that the file is damaged, though all that it held could be read.
-	Mended bool
+	Mended  bool
+	Version uint64
 }
 
 // ReadParcel reads a parcel or checkpoint. If want likes its claim, it passes
@@ -124,6 +125,7 @@ func (f Folder) ReadParcel(name Name, want func(Claim) bool, each func(chunk []b
 			return err
 		}
 		in := wire.NewReader(body)
+		p.Version = r.version
 		p.Claim, p.Size = Claim{frontier.Read(in), frontier.Read(in), in.Rest()}, size
 		if err := in.Done(); err != nil {
 			return damaged(err)

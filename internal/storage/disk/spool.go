@@ -71,3 +71,10 @@ func (s *Spool) Read(i int) ([]byte, error) {
 	}
 	return chunk, nil
 }
+
+// Size is that of a chunk that has been added.
+func (s *Spool) Size(i int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int(s.places[i].size)
+}

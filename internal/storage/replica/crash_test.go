@@ -17,6 +17,7 @@ import (
 func (g *rig) work(faults bool) {
 	var added, held history
 	for i := 0; i < len(g.history) && !g.fs.Crashed(); i++ {
+		g.budget.Parts = []int{0, 3, 2, 0, 2}[i/10%5] // the shape of its checkpoints changes, both ways
 		b := g.history[i]
 		choice := g.random.IntN(10)
 		if choice < 4 {

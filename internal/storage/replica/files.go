@@ -86,6 +86,7 @@ func (r *Replica) writeMeta(now time.Duration) {
 		err := r.folder.WriteMeta(body)
 		if err == nil && sweep {
 			_ = r.folder.Sweep(ledger.firstLog, ledger.firstParcel, ledger.firstLog, bad) // failing that, the next one will
+			_ = r.folder.RemoveParts(0)
 		}
 		if err == nil && (sweep || probe) { // a log waits for the file system's journal, and a write in place does not
 			_ = r.folder.FS.SyncDir()
@@ -110,8 +111,9 @@ func (r *Replica) writeParcel(now time.Duration, p *arrival) {
 	r.parcels.passedOver = false
 	name, claim := disk.Name{Kind: disk.Parcel, Number: p.number}, disk.Claim{Requires: p.Requires, Gives: p.Gives}
 	on := r.lanes[FileLane]
+	var size int64
 	r.run(FileLane, func() (err error) {
-		p.size, err = r.folder.WriteParcel(name, claim, func(emit func([]byte) error) (frontier.Frontier, error) {
+		size, err = r.folder.WriteParcel(name, claim, func(emit func([]byte) error) (frontier.Frontier, error) {
 			return p.Gives, p.eachChunk(on.noting(emit))
 		})
 		return err
@@ -122,7 +124,9 @@ func (r *Replica) writeParcel(now time.Duration, p *arrival) {
 			return
 		}
 		r.note(&r.parcels.retry, now, "parcel", err)
-		p.written = err == nil
+		if p.written = err == nil; p.written {
+			p.size = size
+		}
 	})
 	on.startClock(now, bulkSlack)
 }

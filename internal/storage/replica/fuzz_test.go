@@ -12,7 +12,7 @@ import (
 // checkpoint's note of its history file.
 func FuzzOpen(f *testing.F) {
 	f.Add(ledger{}.encode(nil), []byte{})
-	f.Add(ledger{1, 1, 1, frontier.Of(frontier.Range{Origin: 1, First: 1, Last: 2}), 0, bounded, true}.encode([]byte("blob")), []byte{1, 0, 0, 0, 0})
+	f.Add(ledger{1, 1, 1, frontier.Of(frontier.Range{Origin: 1, First: 1, Last: 2}), 0, bounded, true, false}.encode([]byte("blob")), []byte{1, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, meta, note []byte) {
 		fs := memfs.New(1)
 		folder := disk.Folder{FS: fs, Mesh: "mesh", Node: "node"}

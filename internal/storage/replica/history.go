@@ -115,13 +115,6 @@ func (h *historyState) next(n uint64) uint64 {
 	return max(n, h.file.Number()+uint64(min(h.file.End(), 1)))
 }
 
-func (h *historyState) bytes() int64 {
-	if h.file == nil {
-		return 0
-	}
-	return h.file.End()
-}
-
 func (h *historyState) close() error {
 	if h.file == nil {
 		return nil

@@ -21,17 +21,23 @@ type ledger struct {
 	damage damage
 	// rotten is set when a read of the history file fails.
 	rotten bool
+	// rewriting is set from the start of a rewrite until a checkpoint is durable.
+	rewriting bool
 }
 
 // The flags of a ledger. Only format 7 has hasLogEnd.
 const (
 	isRotten = 1 << iota
 	hasLogEnd
+	isRewriting
 )
 
 func (l ledger) encode(blob []byte) []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, l.firstLog), l.firstParcel), l.lastLog)
 	b = wire.AppendBool(append(l.held.Append(b), byte(l.damage)), l.rotten)
+	if l.rewriting {
+		b[len(b)-1] |= isRewriting
+	}
 	if l.logEnd != 0 {
 		b[len(b)-1] |= hasLogEnd
 		b = wire.AppendInt(b, l.logEnd)
@@ -43,7 +49,7 @@ func parseLedger(body []byte) (l ledger, blob []byte, err error) {
 	r := wire.NewReader(body)
 	l = ledger{firstLog: r.Uint(), firstParcel: r.Uint(), lastLog: r.Uint(), held: frontier.Read(r), damage: damage(r.Byte())}
 	flags := r.Byte()
-	if l.rotten = flags&isRotten != 0; flags&hasLogEnd != 0 {
+	if l.rotten, l.rewriting = flags&isRotten != 0, flags&isRewriting != 0; flags&hasLogEnd != 0 {
 		l.logEnd = r.Int()
 	}
 	if blob = r.Rest(); r.Err() != nil {
@@ -59,6 +65,8 @@ func (l ledger) current(files map[disk.Kind][]uint64) map[disk.Kind][]uint64 {
 		first := l.firstLog
 		if kind == disk.Parcel {
 			first = l.firstParcel
+		} else if kind == disk.Part { // they count only through their checkpoint
+			continue
 		}
 		for len(numbers) > 0 && numbers[0] < first {
 			numbers = numbers[1:]

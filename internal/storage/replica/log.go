@@ -39,7 +39,7 @@ type logState struct {
 	spacing  Spacing
 	urgentAt time.Duration // when the last urgent batch was or is due
 	retry    backoff
-	most     int64   // see LimitLogs
+	most     int64   // see Budget
 	file     logFile // belongs to the running job, if there is one
 	// unlisted is the synced records that the saved ledger does not name. See remind.
 	unlisted frontier.Frontier
@@ -214,7 +214,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 		l.unlisted = l.unlisted.Union(records)
 		r.files.sawLog(l.file.number, l.file.writer.Synced())
 		if rotate {
-			r.checkpoint.rotated(l.file.number)
+			r.checkpoint.rotated(l.file.number, r.Held(), r.parcels.firstUnjoined())
 			r.loss.mending = r.canMend()
 		}
 		if reclaim {

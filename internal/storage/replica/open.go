@@ -39,6 +39,7 @@ func Open(cfg Config) (*Replica, error) {
 		cfg.CheckpointBytes = DefaultCheckpointBytes
 	}
 	r := &Replica{cfg: cfg, folder: disk.Folder{FS: cfg.FS, Mesh: cfg.Mesh, Node: cfg.Node, Inventory: new(disk.Inventory)}}
+	r.SetBudget(Unlimited)
 	for i := range r.lanes {
 		r.lanes[i] = new(lane)
 	}
@@ -77,6 +78,10 @@ func (r *Replica) open() error {
 	}
 	r.adopt(p, files)
 	r.folder.RemoveDrafts()
+	if f := r.files.ledger; f.rewriting && p.checkpoint == 0 { // other disks have all that they hold, and the next copy needs their room
+		r.folder.RemoveHistories(0)
+		_ = r.folder.RemoveParts(0)
+	}
 	f := &r.files
 	for _, fault := range p.faults {
 		r.cfg.Log.Error("the data folder is damaged; what is lost must come from peers", "cause", fault)
@@ -90,6 +95,7 @@ func (r *Replica) open() error {
 		first := max(p.checkpoint, f.ledger.firstLog)
 		_ = r.folder.Sweep(first, f.ledger.firstParcel, r.history.first(first), nil)
 		r.folder.RemoveHistories(r.history.next(0))
+		_ = r.folder.RemoveParts(r.checkpoint.parts)
 	}
 	if meta.Copied = meta.Copied || p.copied; meta.Copied {
 		r.cfg.Log.Warn("the data folder is a copy, so it may be old; the node serves once it has caught up with a host, or has met every known node")
@@ -145,7 +151,7 @@ func (r *Replica) adopt(p *replay, files map[disk.Kind][]uint64) {
 	if p.unfinished() {
 		r.log.unnoted = unnoted{orphans: p.guessed, joins: 1}
 	}
-	r.checkpoint = checkpointState{pile: p.pile, repair: len(p.faults) > 0, bad: p.bad}
+	r.checkpoint = checkpointState{pile: p.pile, repair: len(p.faults) > 0, bad: p.bad, parts: len(p.parts.known), cramped: crampedState{inherited: p.inherited}}
 	r.setLimit(p.checkpoint, p.checkpointBytes)
 }
 

@@ -68,6 +68,14 @@ func (s *parcelState) unwritten() int {
 	return slices.IndexFunc(s.queue, func(p *arrival) bool { return p.checked && !p.written })
 }
 
+// bytes adds up the files of those in the queue.
+func (s *parcelState) bytes() (sum int64) {
+	for _, p := range s.queue {
+		sum += p.size
+	}
+	return sum
+}
+
 // firstUnjoined is a file number below which every parcel is joined or given up.
 func (s *parcelState) firstUnjoined() uint64 {
 	if len(s.queue) > 0 {
@@ -77,9 +85,9 @@ func (s *parcelState) firstUnjoined() uint64 {
 }
 
 // AddParcel syncs p as a file and, once Held covers p.Requires, joins it off the
-// loop. It keeps p. It returns false if Accepted does not cover p.Requires or
-// too many parcels wait. A parcel with nothing new is taken and thrown away.
-func (r *Replica) AddParcel(_ time.Duration, p Parcel) bool {
+// loop. It keeps p. It returns false if Accepted does not cover p.Requires, too many
+// parcels wait, or it does not fit the Budget. A parcel with nothing new is taken and thrown away.
+func (r *Replica) AddParcel(now time.Duration, p Parcel) bool {
 	if !r.accepted.Covers(p.Requires) || r.declines {
 		return false
 	}
@@ -87,7 +95,7 @@ func (r *Replica) AddParcel(_ time.Duration, p Parcel) bool {
 		return true
 	}
 	s := &r.parcels
-	arrived := &arrival{Parcel: p, number: s.next}
+	arrived := &arrival{Parcel: p, number: s.next, size: p.Bytes()}
 	for _, chunk := range p.Chunks {
 		arrived.bytes += len(chunk)
 	}
@@ -95,9 +103,10 @@ func (r *Replica) AddParcel(_ time.Duration, p Parcel) bool {
 	for _, waiting := range s.queue {
 		total += waiting.bytes
 	}
-	if len(s.queue) >= maxParcels || len(s.queue) > 0 && total > maxParcelBytes {
+	if len(s.queue) >= maxParcels || len(s.queue) > 0 && total > maxParcelBytes || !r.Fits(now, arrived.size) {
 		return false
 	}
+	r.charge(arrived.size)
 	s.queue, s.next = append(s.queue, arrived), s.next+1
 	r.accepted = r.accepted.Union(p.Gives)
 	return true
@@ -116,6 +125,9 @@ func (r *Replica) canJoin() bool {
 	queue := r.parcels.queue
 	return len(queue) > 0 && queue[0].written && r.Held().Covers(queue[0].Requires)
 }
+
+// awaitsJoin reports whether the store is about to take in a parcel.
+func (r *Replica) awaitsJoin() bool { return r.canJoin() || r.HasParcels() && r.Healthy() }
 
 // Joined is how many chunks the store has taken in, of the parcel that is being joined.
 func (r *Replica) Joined() int { return int(r.parcels.joined.Load()) }
@@ -140,6 +152,7 @@ func (r *Replica) joinParcel() {
 		r.didShow(p.Gives)
 		r.checkpoint.pile.bytes += p.size
 		r.checkpoint.pile.files++
+		r.checkpoint.cramped.measuredUntil = 0
 		r.files.metaVersion++ // only the ledger or a note can tell if the file goes missing
 		r.log.unnoted.joins++
 	})

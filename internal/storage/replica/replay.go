@@ -31,6 +31,8 @@ type replay struct {
 	checkpoint      uint64 // 0 if none
 	checkpointBytes int64
 	checkpointSeen  frontier.Frontier
+	parts           foundParts
+	inherited       bool              // see crampedState
 	stoodIn         frontier.Frontier // see standIn
 
 	frames         int      // read so far
@@ -89,6 +91,7 @@ func (p *replay) run() error {
 		}
 	}
 	p.store.KeepAllLosers(false)
+	p.store.SkipKnown(nil)
 	p.store.ReapNow()
 	// Such a parcel may have been shown, and nothing else says what it gave.
 	p.endLost = p.endLost || slices.ContainsFunc(unusable, func(name disk.Name) bool { return name.Kind == disk.Parcel && name.Number >= p.unjoined })
@@ -125,25 +128,27 @@ func (p *replay) readCheckpoint() error {
 	}
 	newest := names[len(names)-1]
 	file, err := p.join(newest, func(disk.Claim) bool { return true })
-	p.checkpoint, p.checkpointBytes, p.checkpointSeen = newest.Number, file.Size, file.Seen
+	p.checkpoint, p.checkpointBytes, p.checkpointSeen = newest.Number, file.Size+p.parts.bytes, file.Seen.Union(p.parts.seen)
+	p.seen = p.seen.Union(p.parts.seen)
 	return err
 }
 
 // join imports and claims a checkpoint or parcel, if want likes it.
 func (p *replay) join(name disk.Name, want func(disk.Claim) bool) (disk.ParcelFile, error) {
 	var wanted bool
+	var claim disk.Claim
 	var historyErr error
 	file, err := p.folder.ReadParcel(name, func(c disk.Claim) bool {
-		if wanted = want(c); wanted && name.Kind == disk.Checkpoint {
+		if claim, wanted = c, want(c); wanted && name.Kind == disk.Checkpoint {
 			historyErr = p.history.restore(p.folder, p.store, c.History, p.ledger.rotten)
 		}
 		p.store.Expect(p.held.Union(c.Gives))
 		return wanted && historyErr == nil
 	}, func(chunk []byte) error {
-		if p.overflows() { // an error from here would count as damage
-			return nil
+		if name.Kind == disk.Checkpoint && len(chunk) > 0 && chunk[0] == partsChunk {
+			return p.readParts(chunk, claim)
 		}
-		return p.store.Reload(chunk)
+		return p.reload(chunk)
 	})
 	if p.failed != nil {
 		return file, p.failed
@@ -161,8 +166,16 @@ func (p *replay) join(name disk.Name, want func(disk.Claim) bool) (disk.ParcelFi
 	if err == nil && wanted {
 		p.held, p.seen = p.held.Union(file.Gives), p.seen.Union(file.Seen)
 		p.store.Holds(p.held)
+		p.inherited = p.inherited || file.Version < firstWithRoom
 	}
 	return file, err
+}
+
+func (p *replay) reload(chunk []byte) error {
+	if p.overflows() { // an error from here would count as damage
+		return nil
+	}
+	return p.store.Reload(chunk)
 }
 
 func (p *replay) readLogs() error {

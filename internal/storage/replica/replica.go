@@ -99,8 +99,8 @@ type Replica struct {
 	checkpoint checkpointState
 	history    historyState
 	loss       loss
-
-	compresses atomic.Bool // see Compress
+	budget     Budget
+	unfit      unfit
 
 	hung           bool // see SetHung
 	wroteAt        time.Duration
@@ -149,6 +149,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	next = min(r.stepMark(now), r.planCheckpoint(now), r.stepLog(now), r.stepFiles(now))
 	r.stepBulk(now)
 	r.stepErrands(now)
+	r.stepCramped(now)
 	r.stepCheckpoint(now)
 	for _, l := range r.lanes {
 		next = min(next, l.watch(now))

@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"atoll/internal/storage/disk"
 )
@@ -23,36 +25,129 @@ func (p *replay) overflows() bool {
 	return p.failed != nil
 }
 
-// LimitLogs keeps room for a checkpoint on a small disk. One starts once logs and parcels
-// hold soon, if it is not due before. Past most, the log waits for it.
-func (r *Replica) LimitLogs(soon, most int64) {
-	r.checkpoint.limit, r.log.most = min(r.checkpoint.limit, soon), most
+// A Budget is how the folder may use its disk. Sizes are bytes of files.
+type Budget struct {
+	// A checkpoint starts once Files.Logs passes Soon, if it is not due before. Past Most, the log waits for it.
+	Soon, Most int64
+	// Trim puts off the pruning of the history while its copy would be larger.
+	Trim int64
+	// Compress says that checkpoints must be compressed, whatever that costs. Parts is how many a new one has, or 0 for one file.
+	Compress bool
+	Parts    int
+	// Cramped says that the next checkpoint may not fit in Free. With MayRewrite it may take the place of the old files, if it leaves Reserve.
+	Cramped, MayRewrite bool
+	Free, Reserve       int64
+	Parcel              ParcelRoom
 }
 
-// LimitTrim puts off the pruning of the history while its copy would be larger than this.
-func (r *Replica) LimitTrim(most int64) { r.checkpoint.trimRoom = most }
-
-// Files gives about the sizes of the folder's files, and that of the store at its last checkpoint in this run, without history.
-func (r *Replica) Files() (_ disk.Space, saved int64) {
-	c := &r.checkpoint
-	return disk.Space{Checkpoint: c.size, Logs: c.pile.bytes, History: c.history}, c.saved
+// ParcelRoom is the largest parcel that leaves room for the checkpoint that replaces it.
+type ParcelRoom struct {
+	Now, AfterCheckpoint int64
+	ByRewrite            int64 // the last resort
 }
 
-func (r *Replica) keyBytes() int64 {
-	stats := r.Store().Stats()
-	ids, names := r.Store().NoteBytes()
-	return stats.Bytes - stats.Unsealed + ids + names
+// Unlimited is the Budget until another is set.
+var Unlimited = Budget{Soon: math.MaxInt64, Most: math.MaxInt64, Trim: math.MaxInt64, Parcel: ParcelRoom{Now: math.MaxInt64}}
+
+// SetBudget holds until the next call.
+func (r *Replica) SetBudget(b Budget) {
+	if r.budget = b; r.checkpoint.cramped.rewriting {
+		r.budget.Parcel = ParcelRoom{AfterCheckpoint: math.MaxInt64}
+	} else if r.checkpoint.phase == writing { // its room is spoken for
+		r.log.most = min(r.log.most, b.Most)
+	} else {
+		r.log.most = b.Most
+	}
 }
 
-// Compress says whether the disk is so small that checkpoints must be compressed, whatever that costs.
-func (r *Replica) Compress(on bool) { r.compresses.Store(on) }
+// Files is what the folder holds. A checkpoint that is being written counts once it is whole.
+type Files struct {
+	Checkpoint, History int64
+	Logs                int64 // with the parcels, written or not
+	Parts               int
+	InParts             int64 // of Checkpoint
+	Unjoined            int64 // of Logs: parcels that the store does not show yet
+	// Saved is the store's size at its last checkpoint in this run, without history.
+	Saved int64
+	// Unfit is the size of a parcel that has just been refused for lack of room, or 0.
+	Unfit int64
+}
+
+// Files takes no system call.
+func (r *Replica) Files() Files {
+	c, inventory := &r.checkpoint, r.folder.Inventory
+	f := &c.files
+	if c.phase == writing {
+		f.Logs = max(f.Logs, r.logBytes())
+	} else {
+		*f = Files{Checkpoint: inventory.Bytes(disk.Checkpoint, disk.Part), History: inventory.Bytes(disk.History),
+			Logs: r.logBytes(), Parts: c.parts, Saved: c.saved}
+		if c.parts > 0 {
+			f.InParts = inventory.Bytes(disk.Part)
+		}
+	}
+	if f.Unjoined, f.Unfit = r.parcels.bytes(), 0; r.now < r.unfit.until {
+		f.Unfit = r.unfit.bytes
+	}
+	return *f
+}
+
+func (r *Replica) logBytes() int64 {
+	bytes := r.folder.Inventory.Bytes(disk.Log, disk.Parcel)
+	for _, p := range r.parcels.queue {
+		if !p.written {
+			bytes += p.size
+		}
+	}
+	return bytes
+}
+
+func (r *Replica) keyBytes() int64 { return r.Store().Footprint() - r.Store().Stats().Unsealed }
 
 // AskCheckpoint starts one soon, unless one is under way.
 func (r *Replica) AskCheckpoint() { r.checkpoint.asked = r.checkpoint.phase == resting }
 
+// needsRoom reports whether the budget calls for a checkpoint.
+func (r *Replica) needsRoom() bool {
+	return r.checkpoint.pile.bytes > 0 && r.logBytes()-r.parcels.bytes() > r.budget.Soon
+}
+
 // awaitsRoom reports whether more logs would fill the disk before the checkpoint under way has replaced them.
 func (r *Replica) awaitsRoom() bool {
-	return r.log.most > 0 && r.checkpoint.phase >= rotated && r.checkpoint.pile.bytes > r.log.most && !r.loss.awaitsLog()
+	c := &r.checkpoint
+	return (c.phase == writing || c.phase == rotated && !c.cramped.rewriting) && r.logBytes() > r.log.most && !r.loss.awaitsLog()
+}
+
+// unfitFor is how long a refused parcel counts. Its fetcher asks again well within that.
+const unfitFor = 20 * time.Second
+
+type unfit struct {
+	bytes int64
+	until time.Duration
+}
+
+// LargestParcel is the most Bytes of one that AddParcel would take, now or after a checkpoint.
+func (r *Replica) LargestParcel() int64 {
+	room := r.budget.Parcel
+	return max(room.Now, room.AfterCheckpoint, room.ByRewrite)
+}
+
+// Fits reports whether the disk has room for a parcel of so many Bytes now. If not, Files says so.
+func (r *Replica) Fits(now time.Duration, bytes int64) bool {
+	room := r.budget.Parcel
+	fits := bytes <= room.Now || bytes > room.AfterCheckpoint && bytes <= room.ByRewrite
+	if !fits {
+		r.unfit = unfit{bytes, now + unfitFor}
+	}
+	return fits
+}
+
+// charge takes an accepted parcel out of the budget, until the next one counts it.
+func (r *Replica) charge(bytes int64) {
+	if room := &r.budget.Parcel; room.Now < math.MaxInt64 {
+		*room = ParcelRoom{room.Now - bytes, room.AfterCheckpoint - bytes, room.ByRewrite - bytes}
+	}
+	r.unfit, r.checkpoint.cramped.inherited = unfit{}, false
 }
 
 // Decline says whether the store is too large for this node, which then takes in no parcel.

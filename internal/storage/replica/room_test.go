@@ -13,7 +13,7 @@ func TestOnASmallDiskTheLogWaitsForTheCheckpoint(t *testing.T) {
 	g, h := start(t, 30)
 	g.addAll(h[:10])
 	g.stuck[CheckpointLane] = true
-	g.LimitLogs(1, 2)
+	g.SetBudget(Budget{Soon: 1, Most: 2})
 	g.wait(100 * time.Millisecond)
 	for _, b := range h[10:] {
 		g.Add(g.now, b, true)
@@ -45,7 +45,7 @@ func TestASmallDiskGetsCompressedCheckpoints(t *testing.T) {
 	g.addAll(g.history)
 	sizes := map[bool]int64{}
 	for _, small := range []bool{false, true} {
-		g.Compress(small)
+		g.budget.Compress = small
 		g.checkpointNow()
 		sizes[small] = g.fs.Used()
 		newRig(t, g.fs.Synced(), g.history, 0).wantKept(g)

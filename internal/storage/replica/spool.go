@@ -30,6 +30,17 @@ func (p Parcel) Chunk(i int) ([]byte, error) {
 	return chunk, nil
 }
 
+// Bytes is about the size of its file.
+func (p Parcel) Bytes() int64 {
+	var bytes int
+	for i, chunk := range p.Chunks {
+		if bytes += len(chunk); chunk == nil && p.Spool != nil {
+			bytes += p.Spool.Size(i)
+		}
+	}
+	return disk.FileBytes(int64(bytes))
+}
+
 func (p Parcel) eachChunk(each func(chunk []byte) error) error {
 	for i := range p.Chunks {
 		chunk, err := p.Chunk(i)

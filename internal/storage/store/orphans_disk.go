@@ -28,8 +28,9 @@ func (s *Store) TakeOrphans() [][]byte {
 }
 
 // AllOrphans gives every orphan, as chunks for Reload.
-func (s *Store) AllOrphans() [][]byte {
-	var all []orphan
+func (s *Store) AllOrphans() [][]byte { return packOrphans(s.listOrphans()) }
+
+func (s *Store) listOrphans() (all []orphan) {
 	stripe := s.mu.read()
 	for _, key := range s.history.orphans.keys {
 		for _, loser := range s.history.orphans.byKey[key] {
@@ -37,7 +38,7 @@ func (s *Store) AllOrphans() [][]byte {
 		}
 	}
 	stripe.RUnlock()
-	return packOrphans(all)
+	return all
 }
 
 func packOrphans(all []orphan) (chunks [][]byte) {

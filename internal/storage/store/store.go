@@ -29,6 +29,7 @@ type Store struct {
 	rowsAhead   atomic.Pointer[RowsAhead]
 	batches     record.Coder // memory for the entries that Apply is reading
 	image       imageReader
+	known       []frontier.Frontier // see SkipKnown
 	work        workCounts
 }
 

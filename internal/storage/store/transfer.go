@@ -242,7 +242,7 @@ func (s *Store) ImportUnder(outer sync.Locker, chunk []byte) error {
 
 // Join joins entries in short turns, so readers may see only some. It keeps none of their memory.
 func (s *Store) Join(entries []record.Entry) {
-	for turn := range slices.Chunk(entries, entriesPerTurn) {
+	for turn := range slices.Chunk(s.withoutKnown(entries), entriesPerTurn) {
 		s.mu.lock()
 		s.states.log.importing = true
 		for group := range slices.Chunk(turn, groupSize) {

@@ -1,12 +1,15 @@
 package server
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 	"atoll/internal/island/retry"
 )
@@ -33,7 +36,27 @@ func onceOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	guard := len(ops)
 	ops = record.Once(ops, args[1], inner)
 	ops[guard].AddMessages(messagesIn(cmd.parts))
+	if former := formerOps(inner); former != nil && !cmd.blocks {
+		ops[guard].AddFormer(former)
+	}
 	return ops, ""
+}
+
+// formerOps is what releases before 0.6.0 made of a command, or nil if that is the same. Their ZMPOP did not ask for values.
+func formerOps(ops []record.Op) (former []record.Op) {
+	for i, op := range ops {
+		if op.Kind != record.Remove || !op.WantOld {
+			continue
+		}
+		if q := collection.ReadQuery(wire.NewReader(op.Value)); q.Type == record.TypeSortedSet && q.Gives == collection.Values {
+			if former == nil {
+				former = slices.Clone(ops)
+			}
+			q.Gives = collection.Names
+			former[i].Value = q.Append(nil)
+		}
+	}
+	return former
 }
 
 // onceBlocking lets a pop block under an ID.

@@ -272,14 +272,5 @@ func (res Result) Verdict() Verdict { return Verdict(res.Number) }
 
 // Once makes ops take effect only if id is new. It appends a guard, and then ops.
 func Once(to []Op, id []byte, ops []Op) []Op {
-	var command []byte
-	for _, op := range ops {
-		op.Several = false // an ID from before an upgrade still names its command
-		if op.Kind == Script {
-			op.Match = nil // EVALSHA and EVAL are one command
-		}
-		command = op.Append(command)
-	}
-	sum := sha256.Sum256(command)
-	return append(append(to, Op{Kind: Guard, Key: KeyOfID(id), Value: sum[:opsDigestBytes], Delta: int64(len(ops))}), ops...)
+	return append(append(to, Op{Kind: Guard, Key: KeyOfID(id), Value: digestOf(ops), Delta: int64(len(ops))}), ops...)
 }

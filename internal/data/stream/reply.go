@@ -33,7 +33,7 @@ const (
 // Empty reports whether XREAD leaves the stream out.
 func (r *Reply) Empty() bool { return len(r.body) == 0 && r.Refusal == "" }
 
-// Encode is for ReadReply.
+// Encode is for ReadReply. The notes of IDs keep this on disk, so later releases must read it.
 func (r *Reply) Encode() []byte {
 	b := make([]byte, 0, len(r.Refusal)+len(r.Resume)+len(r.body)+4)
 	return append(wire.AppendBool(wire.AppendBool(wire.AppendBytes(wire.AppendBytes(b, r.Refusal), r.Resume), r.Lagging), r.Withheld), r.body...)
@@ -42,7 +42,21 @@ func (r *Reply) Encode() []byte {
 // ReadReply gives a Reply that points into b.
 func ReadReply(b []byte) Reply {
 	r := wire.NewReader(b)
-	return Reply{r.Text(), r.Text(), r.Bool(), r.Bool(), r.Rest()}
+	reply := Reply{Refusal: r.Text(), Resume: r.Text(), Lagging: r.Bool(), body: r.Rest()}
+	if rest := reply.body; beginsWithFlag(rest) {
+		reply.Withheld, reply.body = rest[0] != 0, rest[1:]
+	}
+	return reply
+}
+
+// beginsWithFlag is false for a reply that an ID's note has kept from before disk format 8, where the body stood in the place of Withheld.
+// A reply that is withheld has no body. And the only text that is a whole body is an entry's ID, which no other item is like.
+func beginsWithFlag(rest []byte) bool {
+	if len(rest) < 2 {
+		return len(rest) == 1 && rest[0] <= 1
+	}
+	isID := len(rest) >= 2+len("0-0") && int(rest[1]) == len(rest)-2 && '0' <= rest[2] && rest[2] <= '9'
+	return rest[0] == 0 && !isID
 }
 
 // Word writes the reply for a client.

@@ -38,7 +38,7 @@ func (c *conn) flushKeys(args [][]byte) {
 	deleted, from, wrapped := 0, first, false
 	list := func(query *store.Query) (cache.Answer, bool) {
 		answer, ok := await(ctx, func(done func(cache.Answer)) {
-			b.Read(&cache.Read{Query: query, Need: c.brought, Deadline: c.now + c.server.hold, Done: done})
+			b.Read(&cache.Read{Query: query, Need: c.brought, Merged: true, Deadline: c.now + c.server.hold, Done: done})
 		})()
 		return answer, ok && !answer.Refusal.Given()
 	}

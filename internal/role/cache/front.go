@@ -193,6 +193,9 @@ func (f *Front) Read(now time.Duration, r *Read) {
 	j := f.newJob()
 	j.read, j.keys, j.queries, j.token, j.deadline = r, r.Keys, r.Queries, r.Need, r.Deadline
 	j.atomic, j.presence, j.conflicts, j.part, j.query, j.wait = r.Atomic, r.Presence, r.Conflicts, r.Part, r.Query, r.Wait
+	if r.Merged {
+		j.token = j.token.Union(f.Barrier.Unmerged(nil))
+	}
 	if r.Peek && f.source.Keeps { // the rest is for falling back on the copy
 		j.deadline = now + (r.Deadline-now)/2
 	}

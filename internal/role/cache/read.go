@@ -37,6 +37,7 @@ type Read struct {
 	Part      store.Part          // of that history; the source sets its Room
 	Peek      bool                // answer at once from what is known here, however old
 	Need      frontier.Frontier   // what the session has seen on other nodes
+	Merged    bool                // it also needs all that a merge is bringing, which other reads may miss
 	Deadline  time.Duration       // on the boot clock
 	Done      func(Answer)        // called once, on the node's loop; it must not block
 

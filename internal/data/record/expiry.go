@@ -21,7 +21,10 @@ type Clock struct {
 	Sure int64
 }
 
-func (c Clock) stampOf(deadline int64) int64 { return deadline + c.Corrected + c.SetBack }
+// Lead is how far stamps are ahead of Now.
+func (c Clock) Lead() int64 { return c.Corrected + c.SetBack }
+
+func (c Clock) stampOf(deadline int64) int64 { return deadline + c.Lead() }
 
 // leaptOver reports whether a timer may have come due only by a leap of the clock.
 func (c Clock) leaptOver(t timer) bool { return t.setting != c.Setting && t.deadline < c.Sure }

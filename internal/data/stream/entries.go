@@ -258,7 +258,7 @@ func (add *addition) as(s *stream, id ID) {
 	} else if add.timed {
 		id.ms = add.ms
 	} else {
-		id.ms = max(id.ms, s.now())
+		id.ms = max(id.ms, idTime(s.Now+s.Lead))
 	}
 	s.Event, s.Grows, s.Added = record.EntryAdded, true, id
 	s.Put(id.name(), add.fields, record.ByWeight)
@@ -270,7 +270,7 @@ func (add *addition) as(s *stream, id ID) {
 // trimEvery is how many entries a rough trim may let pass. So few keep its request a short one for the host.
 const trimEvery = 32
 
-// AddNext runs a packed XADD on a whole stream that has not changed since this host added an entry. It needs only Now, Bytes and Put
+// AddNext runs a packed XADD on a whole stream that has not changed since this host added an entry. It needs only Now, Lead, Bytes and Put
 // of rows, and so takes the same time at any length. It gives nil if it would need more.
 func AddNext(packed []byte, last ID, rows *Rows) *Outcome {
 	add, ok := unpackAdd(packed)

@@ -108,8 +108,9 @@ type Rows struct {
 	FromHere   func(name string) bool       // a node of this island wrote that row, which has come with its record. It may be nil
 	// HasComeBack reports whether a renewal has brought back a row that some island had hidden. It is nil if none has.
 	HasComeBack func(name string) bool
-	Loose       bool // its graph may have forked
-	Now         int64
+	Loose       bool  // its graph may have forked
+	Now         int64 // as a deadline has it, so that no correction of the clock makes an entry idle
+	Lead        int64 // how far stamps, and so new IDs, are ahead of that
 
 	// The command may look at so many rows, and give so many bytes. So many others after it want a share.
 	Work, Bytes, Others int
@@ -211,7 +212,9 @@ func (s *stream) hasRoom(entries int, value []byte) bool {
 	return fits && (entries == 0 || s.Work >= 0 && entries < min(maxMoved, 4*maxMoved/(1+s.Others)))
 }
 
-func (s *stream) now() uint64 { return uint64(min(max(s.Now, 1), maxTime)) }
+func (s *stream) now() uint64 { return idTime(s.Now) }
+
+func idTime(ms int64) uint64 { return uint64(min(max(ms, 1), maxTime)) }
 
 func (s *stream) get(name string) ([]byte, bool) {
 	if s.Work--; !s.Exists {

@@ -36,7 +36,11 @@ func (s *sequencer) overHead(st *step, state record.State) record.State {
 	state = s.withMembers(st, state)
 	if record.Due(s.livingHead.Due(), s.clock.Now) {
 		s.turns.inherit(st.op.Key, state)
-		state = s.endingRuns(st, &s.livingHead).Ended(state, s.clock, s.builder.Next())
+		head := s.endingRuns(st, &s.livingHead)
+		if head.Type == record.TypeStream && s.clock.Lead() > 0 { // its IDs are then later than its deadline says
+			head = head.DeletingStream(head.Due() + s.clock.Lead())
+		}
+		state = head.Ended(state, s.clock, s.builder.Next())
 		s.add(st.op.Key, state, nil)
 		state = s.withMembers(st, state)
 	}

@@ -30,7 +30,7 @@ func (s *sequencer) runOnStream(given *step) record.Result {
 	result, outcome := s.inStream(st, func(o *opened) *stream.Outcome {
 		if st.op.Kind == record.AddEntry && end != nil && (st.holding == nil || len(s.missedBy(st.holding, o.head.Live)) == 0) && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
 			put := func(name string, value []byte, how record.Merging) { s.putRow(st, name, value, how) }
-			if outcome := stream.AddNext(st.op.Value, end.id, &stream.Rows{Now: s.clock.Now, Bytes: MaxToldBytes, Put: put}); outcome != nil {
+			if outcome := stream.AddNext(st.op.Value, end.id, &stream.Rows{Now: s.clock.Now, Lead: s.clock.Lead(), Bytes: MaxToldBytes, Put: put}); outcome != nil {
 				return outcome
 			}
 		}
@@ -151,7 +151,8 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	if w != whole { // and else a fetch has brought the rows of any that are coming
 		rows.Lacked = s.unindexed(key, &head, draft)
 	}
-	if rows.Since = uint64(max(s.clock.Now, 0)); st.op.Kind == record.AddEntry {
+	rows.Lead = s.clock.Lead()
+	if rows.Since = uint64(max(s.clock.Now+rows.Lead, 0)); st.op.Kind == record.AddEntry {
 		if rows.Side = s.sideOf(st, &head, rows.Lacked); len(rows.Side.Lacks) > 0 {
 			s.lanesUntil = s.now + laneTime
 		}

@@ -431,3 +431,28 @@ func BenchmarkStream(b *testing.B) {
 		}
 	}
 }
+
+func TestEntriesAreDatedByTheCorrectedClock(t *testing.T) {
+	const lead = 30 * 3600_000
+	s := newLogSites(1)[0]
+	s.write("XADD k * n 0")
+	s.write("XGROUP CREATE k g 0")
+	s.write("XREADGROUP GROUP g c STREAMS k >")
+	s.clock.Corrected = lead
+	now := *s.stamp + lead
+	var last string
+	for range 2 { // the second needs no index
+		last = s.write("XADD k * n 1")[0]
+	}
+	if got := s.read("XRANGE k %d + COUNT 2", now); len(got) != 6 || got[3] != last {
+		t.Errorf("a range by time has %v", got)
+	}
+	if got := s.write("XAUTOCLAIM k g d 60000 0 JUSTID"); len(got) != 1 {
+		t.Errorf("the correction has made an entry idle: %v", got)
+	}
+	s.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
+	s.do(record.Op{Kind: record.End, Key: mergedKey})
+	if at := new(s.store.State(mergedKey).Head()).StreamEndedAt(); at < now {
+		t.Errorf("the stream has ended at %d, before its ID %s", at, last)
+	}
+}

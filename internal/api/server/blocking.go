@@ -16,9 +16,9 @@ import (
 )
 
 // A pop that blocks, or a command with BLOCK, that finds nothing stays at the front of its queue, and runs again each time that one of its keys changes.
-// Each try is an ordinary read or write. Between them the connection only has a watcher, and so takes no time.
+// Each try is an ordinary read or write. Between them the connection takes no time. A reader has a watcher, and a pop a place in popLines.
 type blocking struct {
-	watcher *watch.Watcher
+	watcher *watch.Watcher // or nil
 	keys    []string
 	heard   bool // the watcher was in force before the last try
 	changed bool // since that began
@@ -81,10 +81,21 @@ func (c *conn) replyOrBlock(k *call) bool {
 	if c.blocking != nil && c.goesOnWaiting(k) {
 		return false
 	}
+	if k.cmd == waitingCommand && c.hungUp || k.inLine && c.sock.deaf.Load() {
+		c.dropRest()
+	}
 	if k.inLine {
 		c.leaveLine(k, c.sock.deaf.Load())
 	}
 	return true
+}
+
+// dropRest is for a client that has closed while it was blocked. As in Redis, nothing runs that it has sent since.
+func (c *conn) dropRest() {
+	c.ended = true
+	for i := c.retired + 1; i < len(c.queue); i++ {
+		c.queue[i].refusal = "ERR the client closed while an earlier command was blocked"
+	}
 }
 
 // toldAtOnce are the words of the refusals that may not end soon.
@@ -128,21 +139,30 @@ func (c *conn) foundNothing(r *stream.Reading, replies []stream.Reply) {
 	c.awaitChange(r.Keys, until, retryAt)
 }
 
-// awaitChange ends a try that has found nothing. Only the first says until when the command may wait.
+// awaitChange is awaitUntil for a reader, which watches its keys.
 func (c *conn) awaitChange(keys [][]byte, until, retryAt time.Duration) {
 	patterns := make([]string, len(keys))
 	for i, key := range keys {
 		patterns[i] = glob.Quote(string(key))
 	}
-	slices.Sort(patterns) // workers take their queues in turn
-	if c.blocking == nil {
-		c.blocking = &blocking{watcher: c.server.hub.Notices(c.callCourier)}
-	}
+	slices.Sort(patterns)
+	c.awaitUntil(until, retryAt)
 	b := c.blocking
+	if b.watcher == nil {
+		b.watcher = c.server.hub.Notices(c.callCourier)
+	}
 	if !slices.Equal(b.keys, patterns) {
 		b.keys, b.heard = patterns, false
 		b.watcher.Want(glob.NewSet(patterns...))
 	}
+}
+
+// awaitUntil ends a try that has found nothing. Only the first says until when the command may wait.
+func (c *conn) awaitUntil(until, retryAt time.Duration) {
+	if c.blocking == nil {
+		c.blocking = new(blocking)
+	}
+	b := c.blocking
 	if c.attempt.missed, b.retryAt, b.refusal = true, retryAt, ""; b.cmd == nil {
 		b.until = until
 	}
@@ -192,7 +212,7 @@ func (c *conn) waitIsOver(k *call) bool {
 		b.refusal = refusal
 		return true
 	}
-	if owesTry := c.blockedPop != nil && c.blockedPop.hasSeen; !owesTry && (c.now >= b.until || c.hungUp) {
+	if !c.owesTry() && (c.now >= b.until || c.hungUp) {
 		return true
 	}
 	if c.stopping.Load() {
@@ -205,6 +225,8 @@ func (c *conn) waitIsOver(k *call) bool {
 	if b.changed && c.blockedPop == nil || c.now >= b.retryAt {
 		b.grew, b.grown = b.grown || !b.changed, false
 		b.changed, k.cmd, k.queued, c.unstarted = false, b.cmd, c.now, true
+	} else if c.now >= b.until { // it owes a try
+		c.timer = b.retryAt
 	} else if due := min(b.until, b.retryAt); due < math.MaxInt64 {
 		c.timer = due
 	}
@@ -218,12 +240,19 @@ func (c *conn) noteChanges() {
 		c.stopBlocking()
 		return
 	}
+	if b.watcher != nil {
+		c.hearChanges()
+	}
+	if b.cmd == nil {
+		b.changed = b.changed && len(c.queue) > 0 // a first try may be under way
+		c.wakeBy(b.usedAt + 2*watcherKept)
+	}
+}
+
+func (c *conn) hearChanges() {
+	b := c.blocking
 	for u := b.watcher.Next(); u != nil; u = b.watcher.Next() {
-		if c.blockedPop != nil && u.Kind == watch.Changed {
-			c.blockedPop.hear(u)
-		} else if c.blockedPop == nil || u.Kind != watch.Stale { // a pop that goes to a host which is lost would end uncertain
-			b.changed = b.changed || b.stale || u.Event != record.GroupUsed // or idle consumers would keep waking each other
-		}
+		b.changed = b.changed || b.stale || u.Event != record.GroupUsed // or idle consumers would keep waking each other
 		b.grown = b.grown || b.stale || u.Kind != watch.Changed || u.Event >= record.EntryAdded || u.Event == record.WasTimed || u.Event == record.WasPersisted
 		if b.stale = u.Kind == watch.Stale || b.stale && u.Kind == watch.Changed; u.Kind == watch.Ended {
 			b.watcher, b.keys = c.server.hub.Notices(c.callCourier), nil
@@ -231,10 +260,6 @@ func (c *conn) noteChanges() {
 	}
 	if !b.heard && b.watcher.InForce() {
 		b.heard, b.changed, b.grown = true, true, true
-	}
-	if b.cmd == nil {
-		b.changed = b.changed && len(c.queue) > 0 // a first try may be under way
-		c.wakeBy(b.usedAt + 2*watcherKept)
 	}
 }
 
@@ -244,7 +269,9 @@ func (c *conn) stopBlocking() {
 	}
 	if c.blocking != nil {
 		c.server.blockedClients.Add(-int64(bit(c.blocking.cmd != nil)))
-		c.blocking.watcher.Close()
+		if c.blocking.watcher != nil {
+			c.blocking.watcher.Close()
+		}
 		c.blocking = nil
 	}
 }

@@ -157,14 +157,12 @@ func (p *pop) taken(results []record.Result) (at int, members []collection.Membe
 
 func (p pop) word(c *conn, results []record.Result) {
 	at, members := p.taken(results)
-	if c.attempt.blocks {
-		if c.noteTry(&p, results, at); at < 0 {
-			return
-		}
+	if c.attempt.blocks && c.noteTry(results, at) {
+		return
 	}
 	isList := p.query.Type == record.TypeList
 	switch {
-	case at < 0 && p.form == movedItem:
+	case at < 0 && p.form == movedItem && !c.attempt.blocks:
 		c.out.Null()
 	case at < 0:
 		c.out.NullArray()

@@ -44,7 +44,10 @@ func (d *popDoubt) last() {
 
 // checkPopper comes before a try is answered, and reports whether it may be. A client that has closed meanwhile gets nothing.
 func (c *conn) checkPopper(k *call) (settled bool) {
-	if !k.inLine || !c.blockedPop.hasTaken(k) || !c.mayHaveLeft(k.flight) {
+	if !k.inLine {
+		return true
+	}
+	if c.noteVerdict(k); !c.blockedPop.hasTaken(k) || !c.mayHaveLeft(k.flight) {
 		return true
 	}
 	stays, sure := c.stays(k.flight, false)

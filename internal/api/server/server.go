@@ -181,6 +181,7 @@ func New(cfg Config, backend Backend) (*Server, error) {
 		hub:     watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
 		errands: errands{byKey: map[popKey]*errandQueue{}}, conns: map[int64]*conn{}, held: map[*conn]want{},
 	}
+	s.popLines.server, s.popLines.byKey = s, map[popKey]*popLine{}
 	s.FollowUsers()
 	s.admission.intake.Life = s.hold
 	s.scripts.room = scriptRoom(cfg.Memory)

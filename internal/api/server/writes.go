@@ -71,7 +71,7 @@ func (c *conn) start(k *call) bool {
 	default:
 		if k.refusal = c.bindScripts(k, ops); k.refusal == "" {
 			if c.fromUnix(ops); c.beginPop(k) {
-				c.joinLine(ops)
+				ops = c.joinLine(ops)
 			} else if k.isTransaction() {
 				markJoint(ops)
 			}

@@ -85,6 +85,7 @@ type Waiter struct {
 	For   time.Duration // it gives up after this, or never for 0
 	Again bool          // it has had to wait. So a key of another type counts as empty
 	Looks bool          // this try takes nothing, so that a lost answer leaves no doubt
+	Last  bool          // its time is up. So if it finds nothing, its ID has that for an answer
 
 	Epoch  uint64 // the tag of the only one in which it may take members. It is 0 for a move, which needs no hold
 	Errand Errand
@@ -107,7 +108,7 @@ const (
 // Append appends the encoding of w.
 func (w Waiter) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendFixed(b, w.ID), w.Call), w.Since), w.For.Milliseconds())
-	b = append(wire.AppendFixed(wire.AppendBool(wire.AppendBool(b, w.Again), w.Looks), w.Epoch), byte(w.Errand))
+	b = append(wire.AppendFixed(wire.AppendBool(wire.AppendBool(wire.AppendBool(b, w.Again), w.Looks), w.Last), w.Epoch), byte(w.Errand))
 	return wire.AppendBytes(wire.AppendList(b, w.Settlements, Settlement.append), w.From)
 }
 
@@ -116,5 +117,5 @@ func ReadWaiter(r *wire.Reader) *Waiter {
 	if r.Len() == 0 {
 		return nil
 	}
-	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool(), r.Fixed(), Errand(r.Byte()), wire.ReadList(r, readSettlement), r.Bytes()}
+	return &Waiter{r.Fixed(), r.Uint(), r.Int(), time.Duration(r.Int()) * time.Millisecond, r.Bool(), r.Bool(), r.Bool(), r.Fixed(), Errand(r.Byte()), wire.ReadList(r, readSettlement), r.Bytes()}
 }

@@ -10,6 +10,9 @@ const (
 	TooManyIDs = "too many IDs"
 )
 
+// PastCeiling is after TRYAGAIN too. A pop has waited for as long as its connection may write, and has found nothing.
+const PastCeiling = "the connection's time for writes is over"
+
 // After STALE. The node is in touch with its island, and will serve the read once a merge has ended.
 const (
 	OnItsWay   = "still on its way" // also after TRYAGAIN

@@ -26,7 +26,7 @@ type lines struct {
 	bytes int
 	last  int64 // the latest place
 
-	unserved bool // the last pop that took its turn
+	unserved bool // the last pop that took its turn goes on waiting
 }
 
 type lineKey struct {
@@ -62,7 +62,7 @@ func (a *inLine) compare(b *inLine) int {
 }
 
 // takeTurn cuts what a pop has found down to what is not kept for others. It gives the Number of its result:
-// the members that are left for later clients, or else the place in which its client waits.
+// the members that are left for later clients, -1 if none are left at all, or else the place in which its client waits.
 func (s *sequencer) takeTurn(q *collection.Query, w *collection.Waiter, found *collection.Found) int64 {
 	l, key := &s.lines, lineKey{q.Type, string(q.Keys[0])}
 	if found.Status == collection.WrongType && w.Again {
@@ -85,7 +85,7 @@ func (s *sequencer) takeTurn(q *collection.Query, w *collection.Waiter, found *c
 		spare = 0
 	}
 	found.Count = min(int64(len(found.Members)), spare)
-	if found.Members, l.unserved = found.Members[:found.Count], found.Count == 0; l.unserved {
+	if found.Members, l.unserved = found.Members[:found.Count], found.Count == 0 && (w.Looks || !w.Last); found.Count == 0 {
 		return own.since
 	}
 	for _, key := range own.keys {
@@ -94,6 +94,9 @@ func (s *sequencer) takeTurn(q *collection.Query, w *collection.Waiter, found *c
 		}
 	}
 	l.leave(w.ID)
+	if left == found.Count {
+		return -1
+	}
 	return spare - found.Count
 }
 

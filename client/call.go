@@ -80,6 +80,8 @@ type call struct {
 	size    int  // about its bytes on the wire
 	plain   bool // a write whose only answer is OK
 	once    bool // sent inside ATOLL.ONCE
+	taking  taking
+	blocks  bool // it is a turn of block, and so alone in its pipeline
 	ownID   bool // the app chose the ID, so the call cannot take another
 
 	stage stage
@@ -114,7 +116,9 @@ func newCall(command []any, reply *Reply) (*call, error) {
 	}
 	if name == onceCommand && len(command) > 2 {
 		k.command, k.id, k.once, k.ownID = command[2:], fmt.Sprint(withStrings(command[1])), true, true
+		name = strings.ToUpper(textOf(command[2]))
 	}
+	k.taking = takings[name]
 	return k, nil
 }
 
@@ -153,17 +157,18 @@ func (k *call) answered(reply Reply) {
 	case k.stage == resending && k.refusesAttempt(reply.Err):
 	case k.stage == sending && k.once && !k.ownID && takesNoID(k.command, reply.Err):
 		k.reply.Err, k.once, k.id, k.kind = fmt.Errorf("%w: it was not sent again without an ID", ErrTryAgain), false, "", unknown
-	case !passing(reply.Err):
+	case !passing(reply.Err), k.blocks && says(reply.Err, phrase.PastCeiling):
 		*k.reply, k.stage = reply, done
 	case k.stage != sending:
 	case errors.Is(reply.Err, ErrUncertain) && k.once:
-		k.doubt(reply.Err)
-		k.stage = resending
+		if k.doubt(reply.Err); !k.blocks || !k.leavesDoubt() {
+			k.stage = resending
+		}
 	case errors.Is(reply.Err, ErrUncertain):
 		k.id, _, _ = strings.Cut(reply.Err.(*ServerError).Message, " ")
 		k.doubt(reply.Err)
 	default:
-		if k.reply.Err = reply.Err; !k.ownID && cannotKeepIDs(reply.Err) {
+		if k.reply.Err = reply.Err; !k.ownID && !k.isPop() && cannotKeepIDs(reply.Err) {
 			k.once, k.id = false, ""
 		}
 	}

@@ -38,7 +38,9 @@ func (c *Client) exchangeWrites(ctx context.Context, cn *conn, calls []*call, co
 	select {
 	case <-answered:
 	case <-ctx.Done():
-		if c.linger(cn, lossOf(ifLost, calls), answered, &err) {
+		if slices.ContainsFunc(calls, (*call).takes) {
+			c.awaitTaken(cn, calls, answered)
+		} else if c.linger(cn, lossOf(ifLost, calls), answered, &err) {
 			return nil, unreachable(cn.addr, ctx.Err())
 		}
 		cn.close()
@@ -49,6 +51,8 @@ func (c *Client) exchangeWrites(ctx context.Context, cn *conn, calls []*call, co
 	}
 	if err != nil {
 		cn.close()
+	}
+	if replies == nil {
 		c.session.lose(lossOf(ifLost, calls))
 	}
 	return replies, err

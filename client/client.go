@@ -60,7 +60,7 @@ type Options struct {
 	ReplyTimeout time.Duration
 
 	// MaxConns limits the calls in flight, each of which has a connection.
-	// Further calls wait, within RetryFor. Watches do not count. The default is 64.
+	// Further calls wait, within RetryFor. Watches and calls that block do not count. The default is 64.
 	MaxConns int
 }
 
@@ -73,6 +73,8 @@ type Client struct {
 	scouts  chan struct{} // and one for each search of the other nodes
 	inboxes sync.Map      // of the watches, as keys
 	noIDsAt atomic.Pointer[time.Time]
+
+	doubtedPops doubtedPops
 
 	life context.Context // ends at Close
 	end  context.CancelFunc

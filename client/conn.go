@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/gomodule/redigo/redis"
@@ -27,6 +28,8 @@ type conn struct {
 	ifLost string      // the one to take on if writes go unanswered
 	used   time.Time   // when it gave those
 	detach func() bool // from the life of its stay or client
+
+	leaving atomic.Bool // its sending side is closed; see awaitTaken
 
 	floor int64         // the session's, when the node was last asked
 	wait  time.Duration // for which the node would then have held a write
@@ -162,7 +165,7 @@ func (c *Client) offer(cn *conn, commands [][]any) (resumed bool) {
 	return token != cn.token
 }
 
-// collect is the other half. It gives all replies, or an error.
+// collect is the other half. It gives all replies or none.
 func (c *Client) collect(cn *conn, resumed bool, commands int) ([]Reply, error) {
 	if resumed {
 		if _, err := cn.ask(); err != nil {
@@ -179,10 +182,10 @@ func (c *Client) collect(cn *conn, resumed bool, commands int) ([]Reply, error) 
 	if err == nil {
 		err = c.learn(cn, last)
 	}
-	if err != nil {
+	if err != nil && !(cn.leaving.Load() && tookNothing(replies)) {
 		return nil, err
 	}
-	return replies, nil
+	return replies, err
 }
 
 // askTokens takes the replies to ATOLL.SESSION IFLOST and to the ATOLL.SESSION after it, which shows any refusal.

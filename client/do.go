@@ -40,7 +40,7 @@ func (c *Client) Do(ctx context.Context, command ...any) (any, error) {
 func (c *Client) DoMany(ctx context.Context, commands ...[]any) []Reply {
 	var replies []Reply
 	for len(commands) > 0 {
-		next := slices.IndexFunc(commands, c.blocksLong)
+		next := slices.IndexFunc(commands, c.waitsInTurns)
 		switch {
 		case next < 0 && replies == nil:
 			return c.doMany(ctx, commands, c.opts.OnceForSets)
@@ -62,12 +62,11 @@ func (c *Client) doMany(ctx context.Context, commands [][]any, onceForSets bool)
 	var size int
 	var gaveUp error
 	for i, command := range commands {
-		k, err := newCall(command, &replies[i])
+		k, err := c.newCall(command, &replies[i], onceForSets)
 		switch {
 		case err != nil:
 			replies[i].Err = err
 		case gaveUp == nil:
-			k.once = k.once || k.kind == write && (onceForSets || !k.plain) && c.usesIDs()
 			calls, size = append(calls, k), size+k.size
 		case c.stopped(ctx) != nil:
 			k.giveUp(c.stopped(ctx))
@@ -79,11 +78,27 @@ func (c *Client) doMany(ctx context.Context, commands [][]any, onceForSets bool)
 			calls, size = nil, 0
 		}
 	}
+	c.markInboxes(commands)
+	return replies
+}
+
+func (c *Client) markInboxes(commands [][]any) {
 	c.inboxes.Range(func(in, _ any) bool {
 		in.(*inbox).mark(commands)
 		return true
 	})
-	return replies
+}
+
+// newCall also decides whether the call gets an ID.
+func (c *Client) newCall(command []any, reply *Reply, onceForSets bool) (*call, error) {
+	k, err := newCall(command, reply)
+	if err != nil {
+		return nil, err
+	} else if k.ownID {
+		c.doubtedPops.leaveToApp(k.id)
+	}
+	k.once = k.once || k.kind == write && (onceForSets || !k.plain) && (c.usesIDs() || k.isPop() && c.opts.RetryFor > 0)
+	return k, nil
 }
 
 // usesIDs is false for a second after an island could not keep an ID, which
@@ -103,6 +118,9 @@ func (c *Client) run(ctx context.Context, calls []*call) error {
 		kept, failed = c.attempt(ctx, until, calls, kept)
 		if calls = slices.DeleteFunc(calls, func(k *call) bool { return k.stage == done }); len(calls) == 0 {
 			return nil
+		} else if k := calls[0]; k.blocks && k.leavesDoubt() && k.stage == settling {
+			k.giveUp(c.stopped(ctx))
+			return k.reply.Err
 		}
 		if k := calls[failures%len(calls)]; failed != nil && k.stage == settling {
 			c.scout(ctx, until, failed, k.next(), settles)
@@ -134,8 +152,10 @@ func (c *Client) attempt(ctx context.Context, until time.Time, calls []*call, cn
 		until = time.Time{}
 	}
 	var s *stay
-	if c.stopped(ctx) == nil && c.await(ctx, until, nil, c.slots) {
-		defer func() { <-c.slots }()
+	if c.stopped(ctx) == nil && (calls[0].blocks || c.await(ctx, until, nil, c.slots)) {
+		if !calls[0].blocks { // or idle workers would keep all other calls waiting
+			defer func() { <-c.slots }()
+		}
 		switch {
 		case cn == nil:
 			s = c.enter(ctx, until)

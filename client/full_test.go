@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"atoll/internal/data/phrase"
 )
@@ -18,6 +19,20 @@ func TestAFullStoreSettlesNoDoubt(t *testing.T) {
 		}
 		if !errors.Is(got.Err, want) {
 			t.Errorf("got %v, want %v", got.Err, want)
+		}
+	}
+}
+
+func TestAPopKeepsItsIDThoughTheIslandHasNoRoomForIt(t *testing.T) {
+	c, _ := New(Options{})
+	c.noIDsAt.Store(new(time.Now()))
+	for _, pop := range [][]any{{"LPOP", "jobs"}, {"blpop", "jobs", 1}, {"ZPOPMIN", "jobs"}} {
+		k, _ := c.newCall(pop, new(Reply), false)
+		for range 2 {
+			if sent := k.next(); sent[0] != onceCommand {
+				t.Fatalf("the client sends %v", sent)
+			}
+			k.answered(Reply{Err: newServerError("node", "TRYAGAIN "+phrase.NoMoreIDs)})
 		}
 	}
 }

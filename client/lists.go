@@ -23,6 +23,7 @@ func (c *Client) Pop(ctx context.Context, key string) (string, error) {
 }
 
 // AwaitPop is [Client.Pop] for the first of some lists that has an item. It waits for one until ctx ends.
+// If an item is on its way just then, it is still returned. After ErrUncertain, a later call with the same keys gets any item that this one took.
 func (c *Client) AwaitPop(ctx context.Context, keys ...string) (key, item string, err error) {
 	pair, err := asStrings(c.Do(ctx, append(withArgs("BLPOP", keys), 0)...))
 	if err != nil {

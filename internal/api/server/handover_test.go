@@ -30,13 +30,17 @@ func (h *popHost) next() (*order.Request, *collection.Waiter) {
 	h.t.Helper()
 	select {
 	case request := <-h.requests:
-		r := wire.NewReader(request.Ops[len(request.Ops)-1].Value)
-		collection.ReadQuery(r)
-		return request, collection.ReadWaiter(r)
+		return request, waiterOf(request)
 	case <-time.After(10 * time.Second):
 		h.t.Fatal("the node sent nothing")
 		return nil, nil
 	}
+}
+
+func waiterOf(request *order.Request) *collection.Waiter {
+	r := wire.NewReader(request.Ops[len(request.Ops)-1].Value)
+	collection.ReadQuery(r)
+	return collection.ReadWaiter(r)
 }
 
 // serve gives the next try a job.

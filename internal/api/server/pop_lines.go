@@ -41,6 +41,7 @@ type popLine struct {
 	restsTo       time.Duration // the first is not called before this
 	movedAt       time.Duration // when a try was last answered, or the line became due or empty
 	helpers       int           // how many were called since, as the first did not come
+	streak        int           // rises with each client that is served; see leastCalled
 }
 
 // A popper is a connection in those lines.
@@ -62,6 +63,8 @@ const (
 	// secondTry is how long a line relies on its first client, or on notices that have stopped.
 	secondTry  = time.Second
 	maxHelpers = 64
+	// leastCalled may try at once. That grows while they are served, since other nodes' clients may be ahead of them.
+	leastCalled = 16
 )
 
 func (l *popLines) join(p *popper, since int64) {
@@ -118,8 +121,8 @@ func (l *popLines) served(p *popper, at int, left int64) {
 		}
 	}
 	if line := l.byKey[p.keys[at]]; line != nil {
-		line.restsTo = 0
-		line.call(int(max(left, 0)), toTake)
+		line.restsTo, line.streak = 0, line.streak+1
+		line.call(min(int(max(left, 0)), leastCalled+line.streak), toTake)
 	}
 	l.stepAllLocked(p)
 }
@@ -135,6 +138,9 @@ func (l *popLines) unserved(p *popper, results []record.Result) {
 			l.noteLocked(l.byKey[key], p, results[i].Existed)
 		}
 		sawMembers = sawMembers || results[i].Existed
+	}
+	for _, key := range p.keys {
+		l.byKey[key].streak /= 2
 	}
 	if sawMembers { // they are kept for others, who may not come
 		l.restLocked(p)

@@ -94,8 +94,8 @@ func (c *Client) block(ctx context.Context, command []any) Reply {
 		if command[timeAt] = turn; keysAt == 0 {
 			command[timeAt] = float64(turn) / 1000
 		}
-		if job := c.settlePop(ctx, command, timeAt); job != nil {
-			return Reply{Value: job}
+		if earlier := c.settlePop(ctx, command, timeAt); earlier.Value != nil || earlier.Err != nil {
+			return earlier
 		}
 		reply, doubted := c.waitTurn(ctx, command, timeAt)
 		stopped, isOver := c.stopped(ctx), left() <= 0

@@ -118,7 +118,7 @@ func (c *Client) run(ctx context.Context, calls []*call) error {
 		kept, failed = c.attempt(ctx, until, calls, kept)
 		if calls = slices.DeleteFunc(calls, func(k *call) bool { return k.stage == done }); len(calls) == 0 {
 			return nil
-		} else if k := calls[0]; k.blocks && k.leavesDoubt() && k.stage == settling {
+		} else if k := calls[0]; k.leavesDoubt() && k.stage == settling {
 			k.giveUp(c.stopped(ctx))
 			return k.reply.Err
 		}

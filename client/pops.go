@@ -43,7 +43,9 @@ func (k *call) takes() bool { return k.taking != takesNothing }
 func (k *call) isPop() bool { return k.taking >= takesJobs }
 
 // leavesDoubt reports whether the call ends at a doubt, for doubtedPops to settle.
-func (k *call) leavesDoubt() bool { return k.taking == awaitsJobs && k.once && !k.ownID }
+func (k *call) leavesDoubt() bool {
+	return k.blocks && !k.ownID && (k.taking == awaitsJobs && k.once || k.taking == takesEntries)
+}
 
 // awaitTaken is for calls that take, once their context has ended. A node ends the wait of a client that will send no more.
 func (c *Client) awaitTaken(cn *conn, calls []*call, answered <-chan struct{}) {
@@ -62,7 +64,7 @@ func tookNothing(replies []Reply) bool {
 	return !slices.ContainsFunc(replies, func(r Reply) bool { return r.Value != nil || errors.Is(r.Err, ErrUncertain) })
 }
 
-// A doubtedPop is a turn that may have taken a job. It holds up no other, since a split may keep it in doubt for long.
+// A doubtedPop is a turn that may have taken a job or entries. It holds up no other, since a split may keep it in doubt for long.
 type doubtedPop struct {
 	*call
 	name    string // its command, but for the timeout
@@ -83,14 +85,17 @@ func nameOfPop(command []any, timeAt int) string {
 func (d *doubtedPops) add(p *doubtedPop) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.all = append(slices.DeleteFunc(d.all, (*doubtedPop).forgotten), p)
+	d.all = append(d.all, p)
 }
+
+// expired reports that no call has asked about p for long, or that the island may have forgotten its ID.
+func (p *doubtedPop) expired() bool { return p.forgotten() || since(p.since) > 2*trustIDsFor }
 
 // take removes the first that a test holds for, or gives nil.
 func (d *doubtedPops) take(is func(*doubtedPop) bool) *doubtedPop {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.all = slices.DeleteFunc(d.all, (*doubtedPop).forgotten)
+	d.all = slices.DeleteFunc(d.all, (*doubtedPop).expired)
 	at := slices.IndexFunc(d.all, is)
 	if at < 0 {
 		return nil
@@ -105,24 +110,27 @@ func (d *doubtedPops) leaveToApp(id string) {
 	d.take(func(p *doubtedPop) bool { return p.id == id })
 }
 
-// settlePop asks about an earlier turn of the same command, if one is due. It gives that turn's job, or nil.
-func (c *Client) settlePop(ctx context.Context, command []any, timeAt int) (job any) {
+// settlePop asks about an earlier turn of the same command, if one is due. It gives that turn's job,
+// or its doubt if the answer cannot be had, or neither.
+func (c *Client) settlePop(ctx context.Context, command []any, timeAt int) Reply {
 	const longestPause = 5 * time.Second
 	name := sync.OnceValue(func() string { return nameOfPop(command, timeAt) })
 	p := c.doubtedPops.take(func(p *doubtedPop) bool { return time.Since(p.dueAt) >= 0 && p.name == name() })
 	if p == nil {
-		return nil
+		return Reply{}
 	}
 	for before := done; p.stage != before && (p.stage == settling || p.stage == replaying); {
 		before = p.stage
 		c.attempt(ctx, time.Now().Add(c.opts.ReplyTimeout), []*call{p.call}, nil)
 	}
-	if p.stage == settling || p.stage == replaying {
+	if (p.stage == settling || p.stage == replaying) && since(p.since) < trustIDsFor {
 		p.dueAt = time.Now().Add(min(time.Since(p.since)/2, longestPause))
 		c.doubtedPops.add(p)
-		return nil
+		return Reply{}
 	}
 	c.markInboxes([][]any{command})
-	p.settled.Store(!errors.Is(p.reply.Err, ErrUncertain))
-	return p.reply.Value
+	if p.settled.Store(true); p.reply.Value == nil && !errors.Is(p.reply.Err, ErrUncertain) {
+		return Reply{}
+	}
+	return *p.reply
 }

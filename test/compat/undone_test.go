@@ -18,8 +18,9 @@ var (
 		"XCLAIM ~k g c 0 1-1 LASTID 1-1", "SADD ~k" + strings.Repeat(" m", 5000), "MSET ~k *65536 ~k *65536 ~k *65536 ~k *65536",
 		"SUNIONSTORE ~k ~set", "SPOP ~set 11000", "MGET" + strings.Repeat(" ~text", 200),
 		"HEXPIRE ~k 1 FIELDS 1 f", "XSETID ~k 1-1", "PFADD ~k v", "SETBIT ~k 1 1", "KEYS x",
+		"LCS ~text ~text", "SELECT 1", "COPY ~text ~k DB 1", "PUBLISH *3000 v", "SSCAN ~set 12345",
 	}
-	refusedInScripts = []string{"DEL ~undeclared", "PUBLISH news v", "LCS ~text ~text"}
+	refusedInScripts = []string{"DEL ~undeclared", "PUBLISH news v"}
 )
 
 func TestARefusalThatRedisWouldNotGiveUndoesAScriptOrATransaction(t *testing.T) {
@@ -61,7 +62,8 @@ func TestARefusalThatRedisWouldNotGiveUndoesAScriptOrATransaction(t *testing.T) 
 				expectUndone("ATOLL.EXEC", line, w.pipeline(packed)[0])
 			}
 		}
-		const script = "redis.call('GET',KEYS[1])redis.call('DEL','other')"
-		expectUndone("MULTI", script, w.together([]string{"MULTI"}, take, []string{"EVAL", script, "1", keys[2]}, []string{"EXEC"}))
+		for _, script := range []string{"redis.call('DEL', 'undeclared')", "return cmsgpack.pack({1})"} {
+			expectUndone("MULTI", script, w.together([]string{"MULTI"}, take, []string{"EVAL", script, "0"}, []string{"EXEC"}))
+		}
 	})
 }

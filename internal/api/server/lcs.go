@@ -2,15 +2,11 @@ package server
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"atoll/internal/data/record"
 	"atoll/internal/storage/store"
 )
-
-// maxLCSCells bounds the product of two values' lengths, to a few milliseconds of work.
-const maxLCSCells = 1 << 20
 
 // A sharedRun is bytes in a row that two values have, with where it starts in each.
 type sharedRun struct{ inA, inB, length int }
@@ -52,10 +48,10 @@ func (c *conn) lcs(args [][]byte) {
 	case wantLength && wantRuns:
 		c.out.Error("ERR If you want both the length and indexes, please just use IDX.")
 		return
-	case cells > maxLCSCells:
-		c.out.Error(fmt.Sprintf("ERR values too large: the limit on the product of their lengths is %d", maxLCSCells))
+	case cells > record.MaxLCSCells:
+		c.out.Error("ERR " + record.ErrLCSTooLarge.Error())
 		return
-	case cells > maxLCSCells/256:
+	case cells > record.MaxLCSCells/256:
 		c.leave()
 	}
 	switch text, runs := longestCommon(values[0], values[1]); {

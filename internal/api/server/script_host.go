@@ -32,7 +32,7 @@ type scriptHost struct {
 	compiledBytes int
 	runs          uint64 // so that scripts which write nothing draw other numbers too
 	applying      bool
-	wrote         bool   // the running script
+	wrote         bool   // the running script, or its transaction may have
 	undoing       string // the refusal that has ended it; see refusal.IsOwn
 }
 
@@ -85,7 +85,7 @@ func (h *scriptHost) evaluate(call order.ScriptCall, apply func([]record.Op) ([]
 	call.Keys = slices.SortedFunc(slices.Values(call.Keys), bytes.Compare)
 	call.ReadOnly = call.ReadOnly || script.ReadOnly
 	defer h.contain(&steps, call.Limit)
-	h.wrote, env.Wrote = false, func() bool { return h.wrote }
+	h.wrote, env.Wrote = call.Joint, func() bool { return h.wrote }
 	env.Command = func(args [][]byte, resp3 bool) ([]byte, int) {
 		h.conn.out = resp.Writer{Buf: h.conn.out.Buf[:0], RESP3: resp3}
 		steps := h.command(&call, args, apply)

@@ -87,9 +87,13 @@ func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refu
 		for _, key := range cmd.keysOf(q.args) {
 			ops = append(ops, record.Op{Kind: record.Read, Key: key, WantOld: !cmd.counts})
 		}
+		if cmd.name == "lcs" {
+			ops[1].Joint = true
+		}
 	}
-	if q.end = q.first + len(ops); q.spoils() {
-		return q.refusal
+	q.end = q.first + len(ops)
+	if own := q.ownRefusal(); own != "" {
+		return own
 	}
 	keyBytes := tx.keyBytes
 	for i := range ops {
@@ -110,14 +114,25 @@ func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refu
 	return refusal
 }
 
-// spoils reports whether a command's refusal keeps the others from running too.
-func (q *queued) spoils() bool { return refusal.IsOwn(q.refusal) }
+// ownRefusal is the one that a command is sure to get, if Redis would not give it. That keeps the others from running too.
+func (q *queued) ownRefusal() string {
+	text := q.refusal
+	if q.cmd.asks != nil {
+		_, text = q.cmd.asks(q.args)
+	} else if q.cmd.name == "select" {
+		text = checkDB(q.args[1])
+	}
+	if !refusal.IsOwn(text) {
+		return ""
+	}
+	return text
+}
 
 // markJoint has the host undo all of a transaction if one of these ops meets such a refusal. Like fromUnix, it comes after an ID's digest.
 func markJoint(ops []record.Op) {
 	for i := range ops {
 		op := &ops[i]
-		op.Joint = op.Kind == record.Append || op.Kind == record.SetRange || op.Kind == record.OnStream || op.Kind == record.Select
+		op.Joint = op.Joint || slices.Contains([]record.Kind{record.Append, record.SetRange, record.OnStream, record.Select, record.Script}, op.Kind)
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 var (
 	ErrKeyTooLong   = fmt.Errorf("key is longer than %d bytes", MaxKeyBytes)
 	ErrTooManyOps   = fmt.Errorf("it names over %d keys and members, and an ID counts as one", MaxWideOps)
+	ErrLCSTooLarge  = fmt.Errorf("values too large: the limit on the product of their lengths is %d", MaxLCSCells)
 	ErrValueTooLong = fmt.Errorf("value is longer than %d bytes", MaxValueBytes)
 )
 
@@ -111,6 +112,9 @@ const (
 	Steady               // its app keeps sending or has sent much more, so by yielding it would run out of time
 	Pressing             // the same, and that app is being refused: it takes all that ordinary writes leave
 )
+
+// MaxLCSCells bounds the product of two values' lengths, to a few milliseconds of work.
+const MaxLCSCells = 1 << 20
 
 // An Op is one command on one key, before a host has ordered it.
 type Op struct {

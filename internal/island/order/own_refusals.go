@@ -16,6 +16,10 @@ func (s *sequencer) undoIfRefused(op *record.Op, result record.Result) {
 	switch {
 	case result.Status == record.TooLong:
 		s.undoFor("ERR " + record.ErrValueTooLong.Error())
+	case op.Kind == record.Read && len(s.results) > 0: // the second of an LCS
+		if len(s.results[len(s.results)-1].Old)*len(result.Old) > record.MaxLCSCells {
+			s.undoFor("ERR " + record.ErrLCSTooLarge.Error())
+		}
 	case op.Kind == record.OnStream:
 		s.undoIfStreamRefused(result.Old)
 	case op.Kind == record.Select:

@@ -19,6 +19,7 @@ type ScriptCall struct {
 	Value, Match []byte
 	Keys         [][]byte
 	ReadOnly     bool
+	Joint        bool  // it is in a transaction
 	Now          int64 // as a deadline has it
 	Seed         uint64
 	Limit        int
@@ -32,7 +33,7 @@ func (s *sequencer) script(given *step) record.Result {
 	st := new(*given) // see keepStep
 	at := len(s.results)
 	declared := s.request[at-int(min(uint64(st.op.Delta), uint64(at))) : at]
-	call := ScriptCall{Value: st.op.Value, ReadOnly: st.op.Cond != record.Derived, Now: s.clock.Now, Seed: uint64(s.next.Origin) + s.builder.Next().Seq, Limit: MaxScriptSteps}
+	call := ScriptCall{Value: st.op.Value, ReadOnly: st.op.Cond != record.Derived, Joint: st.op.Joint, Now: s.clock.Now, Seed: uint64(s.next.Origin) + s.builder.Next().Seq, Limit: MaxScriptSteps}
 	for i := 0; i <= at && len(call.Match) == 0; i++ {
 		if other := &s.request[i].op; other.SameScript(&st.op) {
 			call.Match = other.Match

@@ -18,7 +18,7 @@ var (
 		"XCLAIM ~k g c 0 1-1 LASTID 1-1", "SADD ~k" + strings.Repeat(" m", 5000), "MSET ~k *65536 ~k *65536 ~k *65536 ~k *65536",
 		"SUNIONSTORE ~k ~set", "SPOP ~set 11000", "MGET" + strings.Repeat(" ~text", 200),
 		"HEXPIRE ~k 1 FIELDS 1 f", "XSETID ~k 1-1", "PFADD ~k v", "SETBIT ~k 1 1", "KEYS x",
-		"LCS ~text ~text", "SELECT 1", "COPY ~text ~k DB 1", "PUBLISH *3000 v", "SSCAN ~set 12345",
+		"LCS ~text ~text", "SELECT 1", "PUBLISH *3000 v", "SSCAN ~set 12345",
 	}
 	refusedInScripts = []string{"DEL ~undeclared", "PUBLISH news v"}
 )

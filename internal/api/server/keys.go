@@ -76,9 +76,16 @@ func checkDB(arg []byte) (refusal string) {
 	case !ok:
 		return errNotInteger
 	case db != 0:
-		return "ERR DB index is out of range"
+		return errOneDatabase
 	}
 	return ""
+}
+
+const errOneDatabase = "ERR DB index is out of range"
+
+// selectsAnother reports a SELECT after which a script's or a transaction's writes would go to the wrong database.
+func selectsAnother(args [][]byte) bool {
+	return len(args) == 2 && named(args[0], "select") && checkDB(args[1]) == errOneDatabase
 }
 
 func (c *conn) typeOf(args [][]byte) {

@@ -61,13 +61,33 @@ func (c *conn) putMessages(k *call, parts []queued, refusal string, repeated boo
 		switch {
 		case m.refusal != "":
 		case repeated && what.Verb == pubsub.Publish:
-			m.question = &question{Question: what, answer: &pubsub.Answer{Counts: []uint64{0}}}
-			m.question.ended.Store(true)
+			m.question = unheard(what)
 		default:
 			m.question = c.server.put(what, k.arrived+c.server.hold, c.sock.wake)
 		}
 		k.inside = append(k.inside, m)
 	}
+}
+
+// unheard is a message that has reached no subscriber.
+func unheard(what pubsub.Question) *question {
+	q := &question{Question: what, answer: &pubsub.Answer{Counts: []uint64{0}}}
+	q.ended.Store(true)
+	return q
+}
+
+// ofSavedWrite leaves no TRYAGAIN among the answers, since a client would take that for the whole transaction's, and send it again.
+func ofSavedWrite(inside []message) []message {
+	for i, m := range inside {
+		switch {
+		case m.question == nil || m.question.answer != nil:
+		case m.question.Verb == pubsub.Publish:
+			inside[i].question = unheard(m.question.Question)
+		default:
+			inside[i] = message{refusal: "ERR the transaction is saved, but no host has answered this command"}
+		}
+	}
+	return inside
 }
 
 // askers lists the commands that put a question, with those in an ATOLL.EXEC among them.

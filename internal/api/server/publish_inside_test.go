@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
@@ -53,4 +54,9 @@ func TestATransactionInsideAnotherPublishes(t *testing.T) {
 	b.awaitCall(t)
 	b.run()
 	c.expect("+OK", "+QUEUED", "+QUEUED", "[[:0 :1] [:1]]")
+}
+
+func TestASavedTransactionHasNoTryAgainInItsReply(t *testing.T) {
+	f := start(t, Config{Timeout: 300 * time.Millisecond})
+	f.dial().script("ATOLL.EXEC 2 INCR n 3 PUBLISH alerts a 2 PUBSUB NUMPAT", "[:1 :0 -ERR the transaction is saved...")
 }

@@ -90,7 +90,7 @@ func (h *scriptHost) evaluate(call order.ScriptCall, apply func([]record.Op) ([]
 		h.conn.out = resp.Writer{Buf: h.conn.out.Buf[:0], RESP3: resp3}
 		steps := h.command(&call, args, apply)
 		if reply := h.conn.out.Buf; len(reply) > 0 && reply[0] == '-' {
-			if text := string(bytes.TrimSpace(reply[1:])); refusal.IsOwn(text) || onlyRedisRuns(args[0]) { // not even pcall catches it
+			if text := string(bytes.TrimSpace(reply[1:])); refusal.IsOwn(text) || onlyRedisRuns(args[0]) || selectsAnother(args) { // not even pcall catches it
 				h.undoing, h.conn.out.Buf = text, nil
 			}
 		}

@@ -119,8 +119,8 @@ func (q *queued) ownRefusal() string {
 	text := q.refusal
 	if q.cmd.asks != nil {
 		_, text = q.cmd.asks(q.args)
-	} else if q.cmd.name == "select" {
-		text = checkDB(q.args[1])
+	} else if selectsAnother(q.args) {
+		return errOneDatabase
 	}
 	if !refusal.IsOwn(text) {
 		return ""

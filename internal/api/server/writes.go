@@ -211,7 +211,7 @@ func (c *conn) answerWrite(k *call) bool {
 		if ops[0].Kind != record.Guard || outcome.Results[k.first].Verdict() == record.Ran {
 			c.receipt = receipt{outcome.Epoch, outcome.Host, outcome.Standby}
 		}
-		c.inside = k.inside
+		c.inside = ofSavedWrite(k.inside)
 		c.answerSaved(k, ops, outcome.Results[k.first:k.end])
 	case outcome.Fate == order.Refused && ops[0].Kind != record.Ask:
 		alone := len(ops) == len(f.request.Ops)

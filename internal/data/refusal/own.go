@@ -12,7 +12,7 @@ import (
 // ownStarts begin such errors, other than those of limits.
 var ownStarts = []string{"TRYAGAIN ", "STALE ", "ERR too many ", "ERR " + phrase.LostPlace, "ERR " + phrase.OnlyItsKeys, "ERR " + phrase.ReservedKeys,
 	"ERR XADD takes only ", "ERR ENTRIESREAD is refused", "ERR LASTID is refused", "ERR string exceeds ",
-	"ERR DB index is out of range", "ERR " + phrase.InvalidCursor + ":", "ERR only the node itself "}
+	"ERR " + phrase.InvalidCursor + ":", "ERR only the node itself "}
 
 // IsOwn reports whether an error is one that Redis would not give. A limit must be worded "ERR … too large: …" or "ERR too many …".
 func IsOwn(reply string) bool {

@@ -196,7 +196,8 @@ func TestNotificationsOfCollectionsAreValkeysBytes(t *testing.T) {
 		listener.agree(words("SUBSCRIBE __keyspace@0__:~k", prefix))
 		for _, step := range [][2]string{{"HSET ~k a 1 b 2", "hset"}, {"HINCRBY ~k a 1", "hincrby"}, {"HDEL ~k a", "hdel"}, {"EXPIRE ~k 100", "expire"}, {"DEL ~k", "del"},
 			{"SADD ~k a b", "sadd"}, {"SREM ~k a", "srem"}, {"DEL ~k", "del"}, {"ZADD ~k 1 a 2 b", "zadd"}, {"ZINCRBY ~k 1 a", "zincr"}, {"ZREM ~k a", "zrem"}, {"DEL ~k", "del"},
-			{"RPUSH ~k a b c d e", "rpush"}, {"LPUSH ~k f", "lpush"}, {"LPOP ~k", "lpop"}, {"BRPOP ~k 0", "rpop"}, {"LSET ~k 0 g", "lset"}, {"LINSERT ~k AFTER g h", "linsert"}, {"LREM ~k 0 h", "lrem"}, {"LTRIM ~k 0 1", "ltrim"}} {
+			{"RPUSH ~k a b c d e", "rpush"}, {"LPUSH ~k f", "lpush"}, {"LPOP ~k", "lpop"}, {"BRPOP ~k 0", "rpop"}, {"LSET ~k 0 g", "lset"}, {"LINSERT ~k AFTER g h", "linsert"}, {"LREM ~k 0 h", "lrem"}, {"LTRIM ~k 0 1", "ltrim"},
+			{"LPOP ~k 2", "del"}, {"RPUSH ~k a", "rpush"}, {"BRPOP ~k 0", "del"}, {"HSET ~k a 1", "hset"}, {"HDEL ~k a", "del"}, {"SADD ~k a", "sadd"}, {"SREM ~k a", "del"}} {
 			writer.agree(words(step[0], prefix))
 			end := "\n" + step[1] + "\r\n"
 			expect(t, step[0], listener.atoll.readThrough(end), listener.valkey.readThrough(end))

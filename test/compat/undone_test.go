@@ -16,7 +16,7 @@ var (
 		"HSET ~k *4097 v", "HSET ~k f *65537", "SADD ~k *4097", "ZADD ~k 1 *4097", "ZINCRBY ~k 1 *4097", "SMOVE ~k ~set *4097", "GEOADD ~k 1 1 *4097", "SSCAN ~set 0 MATCH *60000",
 		"XADD ~k * f *65000", "XADD ~k 1-1 f v", "XADD ~k 18446744073709551615-* f v", "XGROUP CREATE ~k *5000 0 MKSTREAM", "XGROUP CREATE ~k g 0 MKSTREAM ENTRIESREAD 1",
 		"XCLAIM ~k g c 0 1-1 LASTID 1-1", "SADD ~k" + strings.Repeat(" m", 5000), "MSET ~k *65536 ~k *65536 ~k *65536 ~k *65536",
-		"SUNIONSTORE ~k ~set", "SPOP ~set 11000", "MGET" + strings.Repeat(" ~text", 200),
+		"SUNIONSTORE ~k ~set", "MGET" + strings.Repeat(" ~text", 200),
 		"HEXPIRE ~k 1 FIELDS 1 f", "XSETID ~k 1-1", "PFADD ~k v", "SETBIT ~k 1 1", "KEYS x",
 		"LCS ~text ~text", "SELECT 1", "PUBLISH *3000 v", "SSCAN ~set 12345",
 	}

@@ -19,6 +19,7 @@ const MaxWork = 100_000
 type Budget struct {
 	Work, Bytes int
 	Cramped     bool   // a query has stopped short for want of Bytes
+	Fills       bool   // one by Rank or Random then gives the members that fit, and at least one
 	Seed        uint64 // for Random
 	// Parted may be nil. It reports whether a keeper's copy may lack one of the ties of a key's state.
 	Parted func(key []byte, state record.State) bool
@@ -90,6 +91,9 @@ func (r *run) spend(work int) bool {
 	r.Work -= work
 	return r.Work >= 0 && r.Bytes >= 0
 }
+
+// spendAhead is for members that are yet to be given. If only some may fit, each is paid for as it is added.
+func (r *run) spendAhead(members int) bool { return r.Fills || r.spend(members) }
 
 func (r *run) pick(x *Index) {
 	switch r.By {
@@ -166,12 +170,14 @@ func (r *run) giveRanks(x *Index, first, end int) {
 	if first += int(skipped); r.Reverse {
 		first = end - int(skipped+count)
 	}
-	if !r.spend(int(count)) {
+	if !r.spendAhead(int(count)) {
 		return
 	}
 	r.found.Members = make([]Member, 0, count)
-	x.ranks(first, first+int(count))(r.give)
-	if r.Reverse {
+	if r.Fills && r.Reverse { // those at the end come first
+		for rank := first + int(count) - 1; rank >= first && r.give(x.at(rank)); rank-- {
+		}
+	} else if x.ranks(first, first+int(count))(r.give); r.Reverse {
 		slices.Reverse(r.found.Members)
 	}
 }
@@ -200,6 +206,12 @@ func (r *run) keep(value []byte) []byte {
 }
 
 func (r *run) add(m Member) bool {
+	if r.Fills {
+		if m.size() > r.Bytes && len(r.found.Members) > 0 {
+			return false
+		}
+		r.Work, r.Bytes = r.Work-1, max(r.Bytes, m.size())
+	}
 	if r.found.Count++; r.Gives != OnlyCount {
 		r.found.Members, r.Bytes = append(r.found.Members, m), r.Bytes-m.size()
 	}
@@ -234,7 +246,7 @@ func (r *run) draw(x *Index) {
 	}
 	// A shuffle that stops early, and notes only the ranks that it has moved.
 	count, moved := int(min(r.Limit, int64(size))), map[int]int{}
-	for i, fits := 0, r.spend(count); i < count && fits; i++ {
+	for i, fits := 0, r.spendAhead(count); i < count && fits; i++ {
 		j := i + random.IntN(size-i)
 		fits = r.give(x.at(j + moved[j]))
 		moved[j] = i + moved[i] - j

@@ -68,8 +68,9 @@ func WaiterOf(op *record.Op) *Waiter {
 
 // MarkPop completes the note that some ops leave under their ID, if they are a pop or a move.
 func MarkPop(done *record.Note, ops int, op func(i int) *record.Op) {
+	isMove := op(0).Kind == record.Select && ops > 2 && op(1).Kind == record.Push && op(1).Cond == record.Derived
 	for i := range ops {
-		if kind := op(i).Kind; kind != record.Remove && (i == 0 || kind != record.Push) {
+		if op(i).Kind != record.Remove && (!isMove || i > 1) {
 			return
 		}
 	}

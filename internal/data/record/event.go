@@ -66,6 +66,15 @@ func (s State) SetTimed() bool {
 	return winner.exists() && winner.life.did(wroteTimed)
 }
 
+// EmptiedBy is the event that comes before that of s, if its write has removed a collection's last member.
+func (s State) EmptiedBy() (_ Event, ok bool) {
+	if !s.showsHead() {
+		return 0, false
+	}
+	by := s.headView().emptiedBy
+	return by, by != WasSet
+}
+
 // Event tells how s came by its value.
 func (s State) Event() Event {
 	if s.showsHead() {

@@ -236,6 +236,7 @@ func (s *sequencer) removeAroundHolds(st *step, head *record.Head) bool {
 	}
 	if s.payFor(0, workSteps, len(members)) {
 		s.writeMembers(st, record.OpenOp(head.Type, st.op.Key, 0), record.Del, members, record.TryName{})
+		s.opened.edit.Deletes = true
 		s.closeRows()
 	}
 	return true

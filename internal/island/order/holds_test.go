@@ -360,10 +360,15 @@ func TestThePopsAnswersCountInTheStoreAndUseUpNoIDs(t *testing.T) {
 	h.NoteRoom = jobs * size / 10
 	for n := range uint64(jobs) {
 		h.do(pushOf(collection.Right, strings.Repeat("x", size)))
-		if n%2 == 0 {
+		ops := []record.Op{popOf(false, 1)}
+		if n%3 == 2 { // a move
+			ops = []record.Op{ops[0], {Kind: record.Push, Key: []byte("working"), Value: collection.Push{}.Append(nil), Cond: record.Derived}, ops[0]}
+			ops[0].Kind, ops[2].WantOld = record.Select, false
+		}
+		if n%3 == 0 {
 			h.once(fmt.Sprint(n), tryOf(n+1, h), nil)
 		} else {
-			h.do(record.Once(nil, fmt.Append(nil, n), []record.Op{popOf(false, 1)})...)
+			h.do(record.Once(nil, fmt.Append(nil, n), ops)...)
 		}
 		if v := h.results[0].Verdict(); v != record.Ran {
 			t.Fatalf("pop %d gets verdict %d", n, v)

@@ -112,7 +112,7 @@ func (s *sequencer) placeItems(st *step, p collection.Push, list *collection.Ind
 }
 
 func (s *sequencer) putItem(st *step, place string, item []byte) {
-	s.moveRow(&step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeList, st.op.Key, place), Value: item}, writer: st.writer})
+	s.moveRow(&step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeList, st.op.Key, place), Value: item, Several: st.op.Several}, writer: st.writer})
 }
 
 // birthOfItem is birthOfEntry for a list. Nobody can name a place without having been told of its push.

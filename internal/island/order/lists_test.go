@@ -361,3 +361,41 @@ func BenchmarkQueue(b *testing.B) {
 		})
 	}
 }
+
+func TestAPopWithACountGivesWhatFits(t *testing.T) {
+	const jobs = 1200
+	for name, c := range map[string]struct {
+		right   bool
+		request func(pop record.Op) []record.Op
+	}{
+		"left":  {false, func(pop record.Op) []record.Op { return []record.Op{pop} }},
+		"right": {true, func(pop record.Op) []record.Op { return []record.Op{pop} }},
+		"twice": {false, func(pop record.Op) []record.Op { return []record.Op{pop, pop} }},
+		"under an ID": {true, func(pop record.Op) []record.Op {
+			return record.Once(nil, fmt.Append(nil, rand.Int()), []record.Op{pop})
+		}},
+	} {
+		s := newSite(1, new(int64(1e12)))
+		var want, got []string
+		for n := range jobs {
+			want = append(want, fmt.Sprintf("%-1000d", n))
+		}
+		for some := range slices.Chunk(want, 100) {
+			s.now = s.work.restUntil
+			s.do(pushOf(collection.Right, some...))
+		}
+		for range 30 {
+			s.now = s.work.restUntil
+			s.do(c.request(popOf(c.right, 20000))...)
+			for _, result := range s.results {
+				got = append(got, itemsIn(result)...)
+			}
+		}
+		if c.right {
+			slices.Reverse(got)
+		}
+		if !slices.Equal(got, want) || len(s.items()) > 0 {
+			t.Errorf("%s: the pops have given %d of %d jobs, or out of order, and left %d", name, len(got), jobs, len(s.items()))
+		}
+	}
+}

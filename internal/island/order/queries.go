@@ -89,7 +89,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 		each = streamSteps
 	}
 	most := s.spareWork(each)
-	budget := collection.Budget{Work: most, Bytes: bytes, Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
+	budget := collection.Budget{Work: most, Bytes: bytes, Fills: isPop(&st.op), Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
 	found := q.Run(&budget, func(key []byte) (v collection.View) {
 		state := s.state(&step{op: record.Op{Key: key}})
 		if state.HasHead() {
@@ -145,10 +145,15 @@ func (s *sequencer) runQuery(st *step) record.Result {
 		return record.Result{Status: record.OtherType}
 	}
 	tells := st.op.Kind == record.Select || st.op.WantOld
-	if tells {
+	if isPop(&st.op) {
+		room = s.roomOfPop(st, q)
+	} else if tells {
 		room = MaxToldBytes
 	}
 	found := s.query(st, q, room)
+	if found != nil && (isPop(&st.op) || endsMove(&st.op, q)) && s.isAheadOfItsWrite(st.op.Key, q.Type, found.Members) {
+		s.veto, found = record.Unmerged, nil
+	}
 	var turn int64
 	if found != nil && waiter != nil {
 		waiter.Looks = waiter.Looks || !s.mayTake(waiter)
@@ -178,6 +183,30 @@ func (s *sequencer) runQuery(st *step) record.Result {
 		s.unmet = st.op.Delta
 	}
 	return result
+}
+
+func isPop(op *record.Op) bool { return op.Kind == record.Remove && op.WantOld }
+
+func endsMove(op *record.Op, q *collection.Query) bool {
+	return op.Kind == record.Remove && q.Type == record.TypeList && q.By == collection.Rank
+}
+
+// roomOfPop cuts a pop's count down to what fits a batch, and gives the bytes that its members may have.
+// A refusal would last for as long as the backlog does.
+func (s *sequencer) roomOfPop(st *step, q *collection.Query) int {
+	const perRow, perAnswer = 128, 64
+	if most := int64(min(MaxMovedMembers, (maxEncodedBytes-MaxToldBytes)/(len(st.op.Key)+perRow))); q.Limit < 0 || q.Limit > most {
+		q.Limit = most
+	}
+	room := MaxToldBytes
+	if s.counting != nil { // its ID keeps the answer
+		room = record.MaxValueBytes
+	}
+	later := s.request[min(len(s.results)+1+int(st.op.Delta), len(s.request)):]
+	if room -= s.told + perAnswer; s.work.inScript || q.Limit > 1 && slices.ContainsFunc(later, func(st step) bool { return tells(&st.op) }) {
+		return room / 2
+	}
+	return room
 }
 
 // copyMembers is copy for a collection.

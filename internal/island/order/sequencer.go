@@ -62,6 +62,7 @@ type sequencer struct {
 	awaited     []byte              // see await
 	sawPart     [][]byte            // the keys that it, or its app, may have read without all their rows. It removes none of those unless it is whole
 	readKeys    [][]byte            // see noteRead
+	spansKeys   *bool               // see tiesMember
 	readTies    frontier.Frontier   // see noteTies
 	streamGave  bool                // an earlier stream of the command being run has given entries
 	moved       int                 // see moveRow
@@ -252,7 +253,7 @@ func (s *sequencer) prefetch() {
 func (s *sequencer) runAll(steps []step) bool {
 	defer s.endWork()
 	clear(s.results)
-	s.readKeys = s.readKeys[:0]
+	s.readKeys, s.spansKeys = s.readKeys[:0], nil
 	s.showing.rows, s.showing.bytes, s.showing.whole = nil, 0, nil
 	s.sawPart = nil
 	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -86,4 +87,34 @@ func (s *sequencer) ownerState(steps []step, i int) record.State {
 		i--
 	}
 	return s.state(&steps[i])
+}
+
+// tiesMember reports whether a row's op, which is one of several writes, adds a job whose record may be in another key.
+func (s *sequencer) tiesMember(t record.Type, op *record.Op) bool {
+	if !t.CanHold() || op.Kind == record.Del {
+		return false
+	}
+	if s.spansKeys == nil {
+		s.spansKeys = new(slices.ContainsFunc(s.request, func(st step) bool {
+			return st.op.Several && !bytes.Equal(record.Owner(st.op.Key), record.Owner(op.Key))
+		}))
+	}
+	return *s.spansKeys
+}
+
+// isAheadOfItsWrite reports whether a pop would give such a job before a merge has brought the rest of its write to the host and
+// to the app's keeper. A worker takes a job with no record for one that has been deleted, and drops it.
+func (s *sequencer) isAheadOfItsWrite(key []byte, t record.Type, members []collection.Member) bool {
+	if len(members) == 0 || !t.CanHold() {
+		return false
+	}
+	head := s.heads.of(s.pending.get(key))
+	lacked, _ := s.lacked(key, head)
+	if unshown := s.unshown(s.holdingOf(key), head); unshown != nil {
+		lacked = lacked.Union(unshown.Intersect(s.Held()))
+	}
+	return len(lacked) > 0 && slices.ContainsFunc(members, func(m collection.Member) bool {
+		row := s.state(&step{op: record.Op{Key: record.AppendRowKey(nil, t, key, m.Name)}})
+		return len(row.Ties().Intersect(lacked)) > 0
+	})
 }

@@ -91,6 +91,9 @@ func (l *changeLog) note(row int, before, after record.State) {
 	case l.importing, l.overtakes(before, after):
 		l.add(row, someWrites)
 	default:
+		if by, ok := after.EmptiedBy(); ok {
+			l.add(row, by)
+		}
 		if l.add(row, after.Event()); after.SetTimed() {
 			l.add(row, record.WasTimed)
 		}

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,9 @@ type largeKey struct {
 	underWay bool          // it is neither as it was, nor as it should be
 }
 
+// stages is how many round trips such a key takes at least. Others use the link meanwhile.
+const stages = 3
+
 type part struct {
 	batch
 	key          *largeKey
@@ -54,7 +58,7 @@ func (im *importer) writeLarge(ctx context.Context, wanted func(backup.Record) b
 			return submit(p)
 		})
 	}
-	err := inOrder(ctx, loadsInFlight, produce, im.writePart, im.count)
+	err := inOrder(ctx, stages*loadsInFlight, produce, im.writePart, im.count)
 	for _, key := range slices.Sorted(maps.Keys(im.large)) {
 		if im.large[key].underWay {
 			im.differ(key, "it may be written only in part")
@@ -64,9 +68,6 @@ func (im *importer) writeLarge(ctx context.Context, wanted func(backup.Record) b
 }
 
 func await(ctx context.Context, done <-chan struct{}) error {
-	if done == nil {
-		return nil
-	}
 	select {
 	case <-done:
 		return nil
@@ -75,9 +76,23 @@ func await(ctx context.Context, done <-chan struct{}) error {
 	}
 }
 
+// awaitTurn gives a part's room in the window to others, for as long as it must wait.
+func (im *importer) awaitTurn(ctx context.Context, p part) error {
+	ready := p.key.begun
+	if !p.goesOn || ofStream(p.records[0]) {
+		ready = p.before
+	}
+	select {
+	case <-ready:
+		return nil
+	default:
+	}
+	im.window.leave(sizeOf(p.records...), 0)
+	return cmp.Or(await(ctx, ready), im.window.enter(ctx, sizeOf(p.records...), false))
+}
+
 func (im *importer) writePart(ctx context.Context, p part) (loaded Loaded, err error) {
 	var took time.Duration // by its write, without the waits
-	defer func() { im.window.leave(sizeOf(p.records...), took) }()
 	send := func(mode string, last ...any) (any, error) {
 		defer func(start time.Time) { took = time.Since(start) }(time.Now())
 		members := p.withDeadline(p.records, p.goesOn || len(p.key.surplus) > 0)
@@ -88,16 +103,10 @@ func (im *importer) writePart(ctx context.Context, p part) (loaded Loaded, err e
 		if err = im.begin(ctx, p, send); err == nil {
 			close(p.key.begun)
 		}
-	} else {
-		ready := p.key.begun
-		if !p.goesOn {
-			ready = p.before
-		}
-		if err = await(ctx, ready); err == nil && !p.key.left {
-			_, err = send("SET")
-		}
+	} else if err = im.awaitTurn(ctx, p); err == nil && !p.key.left {
+		_, err = send("SET")
 	}
-	if err == nil {
+	if im.window.leave(sizeOf(p.records...), took); err == nil && p.before != nil {
 		err = await(ctx, p.before)
 	}
 	if err != nil {
@@ -226,7 +235,12 @@ func (im *importer) finish(ctx context.Context, last part) (loaded Loaded, err e
 			gone.Member.Name, k.surplus = k.surplus[0], k.surplus[1:]
 			some = append(some, gone)
 		}
-		if _, err := loadInParts(ctx, im.c, last.withDeadline(some, len(k.surplus) > 0), "DROP"); err != nil {
+		if err := im.window.enter(ctx, sizeOf(some...), false); err != nil {
+			return loaded, err
+		}
+		start := time.Now()
+		_, err := loadInParts(ctx, im.c, last.withDeadline(some, len(k.surplus) > 0), "DROP")
+		if im.window.leave(sizeOf(some...), time.Since(start)); err != nil {
 			return loaded, fmt.Errorf("%.200q: %w", gone.Key, err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 // queue them for longer than a command may take, and every batch would end uncertain.
 // It grows while batches take little longer than the quickest did, and halves when they queue.
 type window struct {
+	entering    sync.Mutex // is held by the batch that is next
 	mu          sync.Mutex
 	size, inUse int
 	quickest    time.Duration
@@ -38,8 +39,10 @@ func (w *window) batchBytes(alone bool) int {
 	return max(w.size/loadsInFlight, min(w.size/2, order.BulkBytes))
 }
 
-// enter waits for room, or if the batch goes alone for all others to end. So does one that is larger than the window. One goroutine may call it.
+// enter waits for room, or if the batch goes alone for all others to end. So does one that is larger than the window.
 func (w *window) enter(ctx context.Context, bytes int, alone bool) error {
+	w.entering.Lock()
+	defer w.entering.Unlock()
 	for !w.take(bytes, alone) {
 		select {
 		case <-w.freed:

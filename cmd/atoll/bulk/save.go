@@ -16,6 +16,7 @@ import (
 	"atoll/client"
 	"atoll/cmd/atoll/bulk/backup"
 	"atoll/internal/api/sheet"
+	"atoll/internal/data/stream"
 )
 
 // Saved says what a backup or an export holds.
@@ -62,6 +63,9 @@ func saveValue(d client.Dump, members iter.Seq2[client.Member, error], write fun
 	}
 	for m, err := range members {
 		if r.Member, r.Value = (sheet.Member{Type: d.Type, Name: m.Name}), m.Value; err == nil {
+			if ofStream(r) {
+				r.Value = stream.Saved(m.Name, m.Value)
+			}
 			err = write(r)
 		}
 		if err != nil {

@@ -62,3 +62,31 @@ func TestBadEntriesInAFileAreNamed(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAReaderIsToldBeforeARestoreRepeatsItsEntries(t *testing.T) {
+	for _, last := range []string{"XLEN @", "DEL @"} {
+		r, cursor := newRestorer(t), "0"
+		read := func() (int, error) {
+			entries, err := r.client.NextEntries(t.Context(), r.prefix+"k", cursor, 10)
+			if len(entries) > 0 {
+				cursor = entries[len(entries)-1].ID
+			}
+			return len(entries), err
+		}
+		r.do("k", "XADD @ * amount 1")
+		r.backUp()
+		for _, command := range []string{"DEL @", "XADD @ * amount 2"} {
+			_, err := read()
+			meshtest.Must(t, err)
+			r.do("k", command)
+		}
+		_, err := read()
+		meshtest.Must(t, err)
+		r.do("k", last)
+		r.restore(bulk.Keep)
+		r.do("k", "XADD @ * amount 3") // which joins the runs
+		if n, err := read(); err == nil || !strings.Contains(err.Error(), "which entries you have had") {
+			t.Errorf("after %s, the reader got %d entries, and %v", last, n, err)
+		}
+	}
+}

@@ -10,21 +10,38 @@ import (
 // An ID can fail to say which entries its reader has had. The reader is then told so, and how to go on.
 // See journal/decisions/stream-readers.md.
 
-// mayRepeat reports whether the way from the end of a run gives entries that have come back, to a reader that may have had them.
+// mayRepeat reports whether the way from the end of a run gives entries that a renewal or a restore has brought back, to a reader that may have had them.
 // Such a reader has begun anew while they were hidden, and so in a first run that they do not follow.
 func (s *stream) mayRepeat(end, way ID) bool {
 	part, ok := s.replay(way)
-	for ; ok && s.HasComeBack != nil && part.next.after(part.start); part, ok = s.replay(part.next) {
+	for ; ok && part.next.after(part.start); part, ok = s.replay(part.next) {
 		id, has := first(s.inRun(part.from))
-		if !has || id.after(part.to) || !s.HasComeBack(id.name()) {
+		renewed := has && s.isRenewed(id)
+		if !has || id.after(part.to) || !renewed && !s.isLoaded(id.tag()) {
 			continue
 		}
-		ofEntries := s.roots(part.to)
-		if slices.ContainsFunc(s.roots(end), func(tag uint64) bool { return !slices.Contains(ofEntries, tag) }) {
+		ofEntries, ofReader := s.roots(part.to), s.roots(end)
+		if !renewed && slices.ContainsFunc(ofReader, s.mayBeLoaded) { // it began with the file's entries, or has been told already
+			continue
+		}
+		if slices.ContainsFunc(ofReader, func(tag uint64) bool { return !slices.Contains(ofEntries, tag) }) {
 			return true
 		}
 	}
 	return false
+}
+
+func (s *stream) isRenewed(id ID) bool { return s.HasComeBack != nil && s.HasComeBack(id.name()) }
+
+func (s *stream) isLoaded(tag uint64) bool {
+	r := s.graph().byTag[tag]
+	return r != nil && r.loaded
+}
+
+// mayBeLoaded is also true of a run that has no row to say so.
+func (s *stream) mayBeLoaded(tag uint64) bool {
+	r := s.graph().byTag[tag]
+	return r == nil || !r.listed || r.loaded
 }
 
 // roots gives the tags of the first runs of all that an ID stands for.
@@ -71,7 +88,7 @@ func (s *stream) hasHadNone(cursor ID, ended bool) bool {
 		oldest, _ := s.oldest()
 		return oldest.after(cursor) && s.beginsAfter(cursor)
 	}
-	return s.HasComeBack == nil || !slices.ContainsFunc(slices.Collect(s.firsts), func(id ID) bool { return s.HasComeBack(id.name()) })
+	return !slices.ContainsFunc(slices.Collect(s.firsts), func(id ID) bool { return s.isRenewed(id) || s.isLoaded(id.tag()) })
 }
 
 // beginsAfter reports whether an ID is older than a ready run that follows no other here. It is then of a run that has been forgotten, or of an earlier stream.
@@ -83,7 +100,7 @@ func (s *stream) beginsAfter(id ID) bool {
 }
 
 func (s *stream) renewedRefusal(way ID) string {
-	return "ERR " + s.lostPlace("another island has brought back entries that had expired. Go on from "+way.String()+" to get them all, some perhaps again")
+	return "ERR " + s.lostPlace("a restore, or another island, has brought back entries that had gone. Go on from "+way.String()+" to get them all, some perhaps again")
 }
 
 // unknownRefusal is STALE for an ID that this copy may be about to get.

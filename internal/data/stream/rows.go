@@ -341,5 +341,8 @@ func Loaded(name string, value []byte) (_ []byte, problem string) {
 	case len(fields) == 0 || len(fields)%2 != 0 || len(value) > MaxEntryBytes:
 		return nil, `an entry must have up to 60 KiB of fields and values, as in "4:what 4:fire"`
 	}
+	if kind+" " == runRow {
+		value = []byte(Saved(name, string(value)))
+	}
 	return Copied(name, value), ""
 }

@@ -22,6 +22,7 @@ import (
 type run struct {
 	start  ID     // beforeRun, if its row is missing
 	listed bool   // it has its row. Another island's DEL can leave entries without one
+	loaded bool   // from a file, so a reader may have had its entries in an earlier stream
 	before uint64 // how many entries were added before it
 	after  []link
 	waits  bool              // see waiting.go
@@ -74,9 +75,20 @@ func recordsIn(field, mark string) (records frontier.Frontier, ok bool) {
 	return records, ok
 }
 
+// A loaded run has a zero before its first field, which earlier releases read as the same number.
+func isLoaded(before string) bool { return len(before) > 1 && before[0] == '0' }
+
+// Saved is the value of a row in a file, and after a load from one.
+func Saved(name, value string) string {
+	if strings.HasPrefix(name, runRow) && !isLoaded(fieldsOf(value, 1)[0]) {
+		return "0" + value
+	}
+	return value
+}
+
 func (s *stream) run(start ID) *run {
 	fields, ok := s.fields(runRow+start.name(), 1)
-	r := &run{start: start, listed: ok, before: number(fields[0])}
+	r := &run{start: start, listed: ok, loaded: isLoaded(fields[0]), before: number(fields[0])}
 	if needs, waits := recordsIn(fields[len(fields)-1], waitsMark); waits {
 		r.needs, r.waits, fields = needs, true, fields[:max(len(fields)-1, 1)]
 	}

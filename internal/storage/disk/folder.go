@@ -50,6 +50,9 @@ func parseName(text string) (Name, bool) {
 // draft is where a file is written until it is whole.
 func (k Kind) draft() string { return string(k) + ".tmp" }
 
+// setAside is where the last damaged file is kept.
+func (k Kind) setAside() string { return "damaged-" + string(k) }
+
 // A Folder is the files of one node of one mesh. It leaves other files alone.
 // Files of different kinds may be written at once.
 type Folder struct {
@@ -124,7 +127,7 @@ func (f Folder) SetAside(name Name) error {
 		_ = f.FS.Rename(name.String(), "damaged-"+name.String()) // the file system may refuse that too
 		return nil
 	}
-	return f.FS.Rename(name.String(), "damaged-"+string(name.Kind))
+	return f.FS.Rename(name.String(), name.Kind.setAside())
 }
 
 // RemoveDrafts removes what a crash left half written. Nothing may be being

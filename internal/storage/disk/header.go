@@ -75,19 +75,30 @@ func (f Folder) readHeader(r *frameReader, name string) ([]byte, error) {
 		return nil, err
 	}
 	in := wire.NewReader(payload)
-	start, version := string(in.Take(len(magic))), in.Uint()
-	if start == magic && in.Err() == nil && (version < oldestVersion || version > Version) {
-		return nil, fmt.Errorf("it has %w: %d, and this program reads %d to %d", ErrVersion, version, oldestVersion, Version)
-	}
-	r.version = version
-	mesh, node, written := in.Text(), in.Text(), in.Text()
-	switch {
-	case in.Err() != nil || start != magic || written != name:
+	id, ok := readIdentity(in)
+	switch r.version = id.version; {
+	case id.version != 0 && (id.version < oldestVersion || id.version > Version):
+		return nil, fmt.Errorf("it has %w: %d, and this program reads %d to %d", ErrVersion, id.version, oldestVersion, Version)
+	case !ok || id.name != name:
 		return nil, damaged("wrong header")
-	case mesh != f.Mesh:
-		return nil, fmt.Errorf("it belongs to %w: %q, not %q", ErrOtherMesh, mesh, f.Mesh)
-	case node != f.Node:
-		return nil, fmt.Errorf("it belongs to %w: %q, not %q", ErrOtherNode, node, f.Node)
+	case id.mesh != f.Mesh:
+		return nil, fmt.Errorf("it belongs to %w: %q, not %q", ErrOtherMesh, id.mesh, f.Mesh)
+	case id.node != f.Node:
+		return nil, fmt.Errorf("it belongs to %w: %q, not %q", ErrOtherNode, id.node, f.Node)
 	}
 	return bytes.Clone(in.Rest()), nil
+}
+
+type fileIdentity struct {
+	version          uint64
+	mesh, node, name string
+}
+
+// readIdentity gives the version even if what follows is in another layout.
+func readIdentity(in *wire.Reader) (id fileIdentity, ok bool) {
+	if string(in.Take(len(magic))) != magic {
+		return id, false
+	}
+	id = fileIdentity{in.Uint(), in.Text(), in.Text(), in.Text()}
+	return id, in.Err() == nil && id.version != 0
 }

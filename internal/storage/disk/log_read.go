@@ -27,8 +27,34 @@ func (f Folder) ReadLog(number uint64, each func(Entry) error) error {
 // ReadLogTo is ReadLog for a log whose writer once gave synced as its Synced.
 func (f Folder) ReadLogTo(number uint64, synced int64, each func(Entry) error) error {
 	name := Name{Log, number}.String()
+	return f.readLog(name, name, synced, each)
+}
+
+// SetAsideLog gives the number and format version of the last log that was set aside, or zeros.
+func (f Folder) SetAsideLog() (number, version uint64) {
+	if _, err := f.FS.Stat(Log.setAside()); err != nil {
+		return 0, 0
+	}
+	_ = f.read(Log.setAside(), func(r *frameReader) error { // a bad header names no log
+		payload, err := r.need()
+		if id, ok := readIdentity(wire.NewReader(payload)); err == nil && ok {
+			name, _ := parseName(id.name)
+			number, version = name.Number, id.version
+		}
+		return nil
+	})
+	return number, version
+}
+
+// ReadSetAsideLog is ReadLog for that one.
+func (f Folder) ReadSetAsideLog(number uint64, each func(Entry) error) error {
+	return f.readLog(Log.setAside(), Name{Log, number}.String(), 0, each)
+}
+
+// readLog reads the file at path, which was written under name.
+func (f Folder) readLog(path, name string, synced int64, each func(Entry) error) error {
 	l := logReading{endFault: ErrEndLost}
-	err := f.read(name, func(r *frameReader) error {
+	err := f.read(path, func(r *frameReader) error {
 		guards := readGuards(r.file, r.size, f.salt(name))
 		guarded := applyGuards(r.file, r.size, guards)
 		l.readable = &patched{file: guarded} // a bad sector costs only its own frames

@@ -97,6 +97,7 @@ func (r *Replica) open() error {
 		r.folder.RemoveHistories(r.history.next(0))
 		_ = r.folder.RemoveParts(r.checkpoint.parts)
 	}
+	r.takeSalvage(p, meta.Version == oversizedHeads)
 	if meta.Copied = meta.Copied || p.copied; meta.Copied {
 		r.cfg.Log.Warn("the data folder is a copy, so it may be old; the node serves once it has caught up with a host, or has met every known node")
 		if f.ledger.doubtEnd(); r.cfg.Copied != nil {

@@ -32,6 +32,7 @@ type replay struct {
 	checkpointBytes int64
 	checkpointSeen  frontier.Frontier
 	parts           foundParts
+	salvaged        salvage
 	inherited       bool              // see crampedState
 	stoodIn         frontier.Frontier // see standIn
 
@@ -85,7 +86,7 @@ func replayFolder(plan replayPlan) (*replay, error) {
 func (p *replay) run() error {
 	unusable := slices.Clone(p.bad)
 	p.holes = len(unusable) > 0
-	for _, step := range []func() error{p.readCheckpoint, p.readLogs, p.readParcelsAndStandIn} {
+	for _, step := range []func() error{p.readCheckpoint, p.readSetAsideLog, p.readLogs, p.readParcelsAndStandIn} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ def test(world: World, control: bool) -> tuple[bool, str]:
     a, *_ = nodes = world.mesh("abcd", start=False, binary="" if control else release("0.6.0"))
     pushed = merge_full_queues(nodes)
     done = drain(a, pushed * 9 // 10, WORKERS, ("BLPOP", "jobs", 1))
-    need(0, "0.6.0 has not filled its disks", lambda: control or max(free_mib(nodes)) < 3)
+    need(0, f"0.6.0 still saves, after {done} pops and with {free_mib(nodes)} MiB free", lambda: control or not deletes(a, 5))
     for node in nodes:
         node.stop(signal.SIGKILL)
         with contextlib.suppress(OSError), open(f"{node.dir}/ballast", "wb", buffering=0) as ballast:

@@ -172,7 +172,7 @@ func (m *Merger) onParcel(now time.Duration, f *fetch, r *wire.Reader) error {
 		return err
 	}
 	if f.unfit = f.most > 0 && p.bytes > f.most; f.unfit { // no chunk follows
-		m.Replica.Fits(now, p.bytes)
+		m.Replica.Fits(now, p.bytes, 0)
 		return nil
 	}
 	// Unless the chunks continue what is here, they are ignored.
@@ -214,12 +214,6 @@ func (m *Merger) endFetch(now time.Duration, f *fetch) {
 	}
 }
 
-// awaitsCheckpoint reports whether a whole parcel will have room after one.
-func (m *Merger) awaitsCheckpoint(now time.Duration, p *parcel) bool {
-	bytes := p.Bytes()
-	return m.Replica.FillsGaps() && !m.Replica.Fits(now, bytes) && bytes <= m.Replica.LargestParcel()
-}
-
 // apply hands a whole parcel to the replica.
 func (m *Merger) apply(now time.Duration, p *parcel) {
 	if !p.unapplied || !p.whole() {
@@ -231,9 +225,11 @@ func (m *Merger) apply(now time.Duration, p *parcel) {
 	accepted := m.Replica.Accepted()
 	switch {
 	case accepted.Covers(p.Gives):
+	case accepted.Covers(p.Requires) && m.awaitsRoom(now, p):
+		return
 	case accepted.Covers(p.Requires) && m.Replica.AddParcel(now, p.Parcel):
 		m.Log.Info("merging a parcel", "records", p.Gives.Minus(accepted).Len(), "chunks", p.count)
-	case now < p.applyBy, accepted.Covers(p.Requires) && m.awaitsCheckpoint(now, p):
+	case now < p.applyBy:
 		return
 	}
 	for _, other := range m.shelf {
@@ -241,5 +237,5 @@ func (m *Merger) apply(now time.Duration, p *parcel) {
 			other.keepUntil = now // the rest of it is mostly what has just come
 		}
 	}
-	p.unapplied, p.applyBy, p.keepUntil = false, 0, now+keepFinished
+	p.unapplied, p.applyBy, p.weighing, p.keepUntil = false, 0, nil, now+keepFinished
 }

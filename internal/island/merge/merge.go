@@ -88,6 +88,7 @@ type parcel struct {
 	unapplied bool
 	applyBy   time.Duration
 	keepUntil time.Duration
+	weighing  *weighing
 	spooling
 }
 
@@ -167,9 +168,10 @@ func (m *Merger) Step(now time.Duration) {
 		}
 	}
 	slices.SortStableFunc(idle, func(a, b *parcel) int { return cmp.Compare(b.keepUntil, a.keepUntil) })
+	kept := m.keptIdle(idle)
 	m.shelf = slices.DeleteFunc(m.shelf, func(p *parcel) bool {
 		i := slices.Index(idle, p)
-		return i >= maxIdle || i >= 0 && (now >= p.keepUntil || p.spent > p.lent)
+		return i >= kept || i >= 0 && (now >= p.keepUntil || p.spent > p.lent)
 	})
 }
 

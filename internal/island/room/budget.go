@@ -14,8 +14,22 @@ import (
 // reserve is what logs leave free on a small disk, for the writes that are under way.
 func reserve(d disk.Space) int64 { return margin(d) / 3 }
 
-// Budget shares out the disk, beside a store of this size.
+// Budget shares out the memory and the disk, beside a store of this size.
 func (g *Gauge) Budget(size int64) replica.Budget {
+	b := g.diskBudget(size)
+	b.Memory = g.spareMemory(size)
+	return b
+}
+
+// spareMemory is for merges, which may take a store far past its limit. A small one always has room, since it may bring deletes.
+func (g *Gauge) spareMemory(size int64) int64 {
+	if m := g.machine; m.Memory > 0 {
+		return max(max(m.Store, m.spareMemory())-size, 4*grain)
+	}
+	return math.MaxInt64
+}
+
+func (g *Gauge) diskBudget(size int64) replica.Budget {
 	d := g.disk
 	if d.Total == 0 {
 		return replica.Unlimited
@@ -88,7 +102,7 @@ func (g *Gauge) largestCheckpoint(size int64) int64 {
 // tight reports whether checkpoints must save room, whatever that costs.
 func (g *Gauge) tight(size int64) bool {
 	size += g.files.Unjoined
-	return g.smallDisk(size) || g.files.Unfit > 0 || g.disk.Free-margin(g.disk) < size
+	return g.smallDisk(size) || g.files.Unfit > 0 && g.files.UnfitMemory <= g.spareMemory(size) || g.disk.Free-margin(g.disk) < size
 }
 
 // smallDisk reports whether checkpoints that are not compressed would soon limit a store of this size.

@@ -76,7 +76,7 @@ func (g *Gauge) WantsCheckpoint(size int64) bool {
 	case d.Total == 0:
 	case guessed > max(left, size/16, grain), g.shrunk(size) && left < size/16, g.own.Disk < 0 && f.Saved == 0:
 		return true
-	case f.Unfit > 0 && g.checkpointHelps(size) && (f.Unfit <= g.parcelRoom(size).AfterCheckpoint || g.shrunk(size) || d.Logs > d.Checkpoint/8):
+	case f.Unfit > 0 && f.UnfitMemory <= g.spareMemory(size) && g.checkpointHelps(size) && (f.Unfit <= g.parcelRoom(size).AfterCheckpoint || g.shrunk(size) || d.Logs > d.Checkpoint/8):
 		return true
 	}
 	return g.Unsealed > max(g.own.Memory/8, grain)
@@ -101,7 +101,10 @@ func (g *Gauge) Outdone(size int64) bool {
 
 // MergeWaits is why a store of this size cannot take in a merge, or "".
 func (g *Gauge) MergeWaits(size int64) string {
-	if g.files.Unfit == 0 {
+	if spare := g.spareMemory(size); g.files.UnfitMemory > spare {
+		return fmt.Sprintf("a merge needs %d MiB of memory, and %d MiB are left beside the store's %d MiB", g.files.UnfitMemory>>20+1, spare>>20, size>>20)
+	}
+	if g.files.Unfit == 0 || g.disk.Total == 0 {
 		return ""
 	}
 	room := g.parcelRoom(size)

@@ -31,8 +31,11 @@ type Machine struct {
 // memoryLimit leaves room for the merge of two islands that have each reached it. The store then
 // doubles, and a node holds the parcels that it sends and takes beside it.
 func (m Machine) memoryLimit() int64 {
-	return cmp.Or(m.Store, spare(m.Memory-min(m.Stacks, m.Memory/2))*2/9)
+	return cmp.Or(m.Store, m.spareMemory()*2/9)
 }
+
+// spareMemory is for the store and its parcels.
+func (m Machine) spareMemory() int64 { return spare(m.Memory - min(m.Stacks, m.Memory/2)) }
 
 // Capacity is the largest store that a node can load at all. An operator's limit can only raise it.
 // An idle node needs little of the working memory, and a folder that has served must not be refused.

@@ -27,6 +27,7 @@ type Parcel struct {
 	Chunks          [][]byte // nil for those in Spool
 	Spool           *disk.Spool
 	Milestones      []Milestone // in order
+	Growth          int64       // of the store's memory, if it has been weighed
 }
 
 // A Milestone says what a parcel's first Chunks give.
@@ -103,7 +104,7 @@ func (r *Replica) AddParcel(now time.Duration, p Parcel) bool {
 	for _, waiting := range s.queue {
 		total += waiting.bytes
 	}
-	if len(s.queue) >= maxParcels || len(s.queue) > 0 && total > maxParcelBytes || !r.Fits(now, arrived.size) {
+	if len(s.queue) >= maxParcels || len(s.queue) > 0 && total > maxParcelBytes || !r.Fits(now, arrived.size, p.Growth) {
 		return false
 	}
 	r.charge(arrived.size)

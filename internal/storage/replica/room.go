@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"atoll/internal/storage/disk"
 )
@@ -38,6 +37,8 @@ type Budget struct {
 	Cramped, MayRewrite bool
 	Free, Reserve       int64
 	Parcel              ParcelRoom
+	// Memory is how much more of that the store and its parcels may take.
+	Memory int64
 }
 
 // ParcelRoom is the largest parcel that leaves room for the checkpoint that replaces it.
@@ -47,7 +48,7 @@ type ParcelRoom struct {
 }
 
 // Unlimited is the Budget until another is set.
-var Unlimited = Budget{Soon: math.MaxInt64, Most: math.MaxInt64, Trim: math.MaxInt64, Parcel: ParcelRoom{Now: math.MaxInt64}}
+var Unlimited = Budget{Soon: math.MaxInt64, Most: math.MaxInt64, Trim: math.MaxInt64, Parcel: ParcelRoom{Now: math.MaxInt64}, Memory: math.MaxInt64}
 
 // SetBudget holds until the next call.
 func (r *Replica) SetBudget(b Budget) {
@@ -69,8 +70,8 @@ type Files struct {
 	Unjoined            int64 // of Logs: parcels that the store does not show yet
 	// Saved is the store's size at its last checkpoint in this run, without history.
 	Saved int64
-	// Unfit is the size of a parcel that has just been refused for lack of room, or 0.
-	Unfit int64
+	// Unfit is the size of a parcel that has just been refused for lack of room, or 0. UnfitMemory is what it would have taken of that.
+	Unfit, UnfitMemory int64
 }
 
 // Files takes no system call.
@@ -86,8 +87,8 @@ func (r *Replica) Files() Files {
 			f.InParts = inventory.Bytes(disk.Part)
 		}
 	}
-	if f.Unjoined, f.Unfit = r.parcels.bytes(), 0; r.now < r.unfit.until {
-		f.Unfit = r.unfit.bytes
+	if f.Unjoined, f.Unfit, f.UnfitMemory = r.parcels.bytes(), 0, 0; r.now < r.unfit.until {
+		f.Unfit, f.UnfitMemory = r.unfit.bytes, int64(float64(r.unfit.bytes)*r.memoryPerByte())
 	}
 	return *f
 }
@@ -116,38 +117,6 @@ func (r *Replica) needsRoom() bool {
 func (r *Replica) awaitsRoom() bool {
 	c := &r.checkpoint
 	return (c.phase == writing || c.phase == rotated && !c.cramped.rewriting) && r.logBytes() > r.log.most && !r.loss.awaitsLog()
-}
-
-// unfitFor is how long a refused parcel counts. Its fetcher asks again well within that.
-const unfitFor = 20 * time.Second
-
-type unfit struct {
-	bytes int64
-	until time.Duration
-}
-
-// LargestParcel is the most Bytes of one that AddParcel would take, now or after a checkpoint.
-func (r *Replica) LargestParcel() int64 {
-	room := r.budget.Parcel
-	return max(room.Now, room.AfterCheckpoint, room.ByRewrite)
-}
-
-// Fits reports whether the disk has room for a parcel of so many Bytes now. If not, Files says so.
-func (r *Replica) Fits(now time.Duration, bytes int64) bool {
-	room := r.budget.Parcel
-	fits := bytes <= room.Now || bytes > room.AfterCheckpoint && bytes <= room.ByRewrite
-	if !fits {
-		r.unfit = unfit{bytes, now + unfitFor}
-	}
-	return fits
-}
-
-// charge takes an accepted parcel out of the budget, until the next one counts it.
-func (r *Replica) charge(bytes int64) {
-	if room := &r.budget.Parcel; room.Now < math.MaxInt64 {
-		*room = ParcelRoom{room.Now - bytes, room.AfterCheckpoint - bytes, room.ByRewrite - bytes}
-	}
-	r.unfit, r.checkpoint.cramped.inherited = unfit{}, false
 }
 
 // Decline says whether the store is too large for this node, which then takes in no parcel.

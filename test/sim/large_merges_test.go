@@ -11,6 +11,7 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
+	"atoll/internal/island/room"
 	"atoll/test/drill/scenario"
 )
 
@@ -163,5 +164,37 @@ func TestAMergeThatDoesNotFitWaitsForDeletesAndSaysWhy(t *testing.T) {
 		}
 		b.awaitOnly(10, keys)
 		b.awaitBySeconds("no merge waits", func(m *Machine) bool { return m.Node.Describe(m.Clock(), wallAtZero).MergeWaits == "" })
+	})
+}
+
+func TestAMergeThatWouldExhaustTheMemoryWaitsForDeletes(t *testing.T) {
+	t.Parallel()
+	unjudged(t, soloSites(2), withDefaultCheckpoints(), func(b bench) {
+		const spare = 4 << 20
+		b.Do("{do: split, sides: [[a-0], [b-0]]}")
+		b.Run(10 * time.Second)
+		var keys []string
+		for i := range 180 {
+			op := photo("photo", i) // its parcel is tiny
+			b.save(b.machines[i%2].ID, op)
+			keys = append(keys, string(op.Key))
+		}
+		b.Run(10 * time.Second) // or the feed would still have their batches
+		for _, m := range b.machines {
+			m.Node.Measured(room.Machine{Memory: 4 * spare, Store: spare})
+		}
+		b.Do("{do: heal}")
+		b.awaitBySeconds("every node says that the merge waits", func(m *Machine) bool {
+			return strings.Contains(m.Node.Describe(m.Clock(), wallAtZero).MergeWaits, "of memory")
+		})
+		for _, m := range b.machines {
+			if size := m.Node.Store().Footprint(); size > spare {
+				b.t.Errorf("the store of %s has %d bytes", m.ID, size)
+			}
+		}
+		for _, key := range keys[10:] {
+			b.del("a-0", key)
+		}
+		b.awaitOnly(10, keys)
 	})
 }

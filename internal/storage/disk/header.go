@@ -77,7 +77,7 @@ func (f Folder) readHeader(r *frameReader, name string) ([]byte, error) {
 	in := wire.NewReader(payload)
 	id, ok := readIdentity(in)
 	switch r.version = id.version; {
-	case id.version != 0 && (id.version < oldestVersion || id.version > Version):
+	case id.versioned && (id.version < oldestVersion || id.version > Version):
 		return nil, fmt.Errorf("it has %w: %d, and this program reads %d to %d", ErrVersion, id.version, oldestVersion, Version)
 	case !ok || id.name != name:
 		return nil, damaged("wrong header")
@@ -90,6 +90,7 @@ func (f Folder) readHeader(r *frameReader, name string) ([]byte, error) {
 }
 
 type fileIdentity struct {
+	versioned        bool
 	version          uint64
 	mesh, node, name string
 }
@@ -99,6 +100,8 @@ func readIdentity(in *wire.Reader) (id fileIdentity, ok bool) {
 	if string(in.Take(len(magic))) != magic {
 		return id, false
 	}
-	id = fileIdentity{in.Uint(), in.Text(), in.Text(), in.Text()}
-	return id, in.Err() == nil && id.version != 0
+	id.version = in.Uint()
+	id.versioned = in.Err() == nil
+	id.mesh, id.node, id.name = in.Text(), in.Text(), in.Text()
+	return id, in.Err() == nil
 }

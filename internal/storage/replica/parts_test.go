@@ -85,7 +85,7 @@ func TestAPartThatIsMissingOrOldIsDamage(t *testing.T) {
 	}
 }
 
-// The old parts have the key's marker, and the log its earlier value. The new parts have neither.
+// The old parts have the key's marker, and the log its earlier value, which came late. The new parts have neither.
 func TestAFreedKeyStaysDeletedThroughACrashBetweenTwoParts(t *testing.T) {
 	key := []byte("gone")
 	for op, crashed := 1, true; crashed; op++ {
@@ -93,13 +93,13 @@ func TestAFreedKeyStaysDeletedThroughACrashBetweenTwoParts(t *testing.T) {
 		g.budget.Parts = 3
 		set, del := g.write(1, record.Op{Key: key, Value: []byte("old")}), g.write(2, record.Op{Kind: record.Del, Key: key})
 		g.addAll(history{del})
-		g.checkpointNow()
-		g.addAll(history{set})
 		b := record.NewBuilder(frontier.Dot{Origin: 2, Seq: 2})
 		b.Add(key, g.Store().State(key).Freed(b.Next()), nil)
-		floor := record.Floor{Records: g.Held().Add(frontier.Range{Origin: 2, First: 2, Last: 2})}
+		floor := record.Floor{Records: g.history.records().Add(frontier.Range{Origin: 2, First: 2, Last: 2})}
 		b.Add(record.OfFloor.Key(), record.State{}, []record.Sibling{record.Holding(record.Write{Dot: b.Next()}, floor.Append(nil))})
 		g.addAll(history{b.Finish()})
+		g.checkpointNow()
+		g.addAll(history{set})
 		if g.wait(10 * time.Second); g.Store().Stats().Tombstones > 0 {
 			t.Fatal("the key is not freed")
 		}

@@ -78,7 +78,7 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, read func(sour
 		var finishUsers func() error
 		if wanted, _ := cmd.Flags().GetBool("users"); wanted {
 			var err error
-			if finishUsers, err = spool.LoadUsers(ctx, c, func(text string) { console.Note(cmd.ErrOrStderr(), text) }); err != nil {
+			if finishUsers, err = spool.LoadUsers(ctx, c, spool.Note); err != nil {
 				return advise(err, "No key was written.")
 			}
 		}
@@ -133,6 +133,7 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, read func(sour
 			return err
 		}
 		defer spool.Close()
+		spool.Note = func(text string) { console.Note(cmd.ErrOrStderr(), text) }
 		if err := spool.Err(); *dryRun && err != nil {
 			return advise(err, fmt.Sprintf("The rest is good: %s. Nothing was written.", describeCounts(spool.Counts)))
 		} else if *dryRun {

@@ -17,7 +17,8 @@ import (
 )
 
 // A large collection gets all its new members first, and then loses those that the import lacks. The members of two
-// types, or the rows of two streams, cannot be mixed, so there the old value goes in the write that brings the first ones.
+// types, or the rows of two streams, cannot be mixed, so there the old value goes in the write that brings the first ones,
+// once the mesh has said that it has room for the rest.
 
 // unfinished is the deadline of a list or a stream until its last write. By that a later run tells a part from a
 // value that it must keep. No other key could say so under the same rights, and in the same write.
@@ -132,6 +133,7 @@ func (p part) withDeadline(members []backup.Record, moreToCome bool) []backup.Re
 func (im *importer) begin(ctx context.Context, p part, send func(mode string, last ...any) (any, error)) error {
 	k, first, keeps := p.key, p.records[0], im.opts.Existing == Keep
 	k.underWay = true
+	need := im.room.claim(im.shapes.of(first.Key))
 	written, err := send("FILL", "WHOLE")
 	if written != nil || err != nil {
 		return err
@@ -139,7 +141,8 @@ func (im *importer) begin(ctx context.Context, p part, send func(mode string, la
 	k.underWay = false
 	var old presentKey
 	err = Persist(func() (err error) { old, err = im.look(ctx, first); return err })
-	switch unread := errors.Is(err, client.ErrForbidden); {
+	unread := errors.Is(err, client.ErrForbidden)
+	switch {
 	case err != nil && !unread:
 		return err
 	case keeps && unread:
@@ -165,12 +168,26 @@ func (im *importer) begin(ctx context.Context, p part, send func(mode string, la
 	default:
 		k.surplus = old.others
 	}
+	if last != nil && (old.Exists || unread) && !isUnfinished(old.ExpiresAt) {
+		if fits, err := im.room.has(ctx, im.c, need); err != nil {
+			return err
+		} else if !fits {
+			im.skipLarge(first.Key, "the mesh lacks the room for it beside the present value: make room, or delete that")
+			return nil
+		}
+	}
 	k.underWay = true
 	if _, err = send("SET", last...); errors.Is(err, client.ErrWrongType) && last != nil {
-		im.skip(first.Key, isStock)
-		k.left, k.skipped, k.underWay, err = true, true, false, nil
+		im.skipLarge(first.Key, isStock)
+		return nil
 	}
 	return err
+}
+
+func (im *importer) skipLarge(key, why string) {
+	k := im.large[key]
+	k.left, k.skipped, k.underWay = true, true, false
+	im.skip(key, why)
 }
 
 // A presentKey is what the mesh has under the name of a large key.

@@ -3,8 +3,6 @@ package bulk
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -88,7 +86,11 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		case batch[0].Member.Type != "":
 			return shortened.write(ctx, c, batch, opts.Existing)
 		case batch[0].Shares != nil:
-			return addStocks(ctx, c, batch)
+			loaded, err := addStocks(ctx, c, batch)
+			if err == nil && loaded.Kept > 0 && opts.Existing != Keep {
+				err = s.noteOtherTotals(ctx, c, batch)
+			}
+			return loaded, err
 		case opts.Existing == Archive:
 			return replace(ctx, c, batch)
 		case opts.Existing == Discard:
@@ -264,26 +266,6 @@ func addMissing(ctx context.Context, c *client.Client, batch []backup.Record) (L
 		})
 	}
 	return Loaded{Counts: Counts{Keys: written}, Kept: int64(len(batch)) - written, Unsure: unsure, done: len(batch)}, err
-}
-
-const fillStock = "ATOLL.FILLSTOCK"
-
-// addStocks replaces nothing, whatever the policy: an old total would bring back units that have been taken since.
-func addStocks(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
-	commands := make([][]any, len(batch))
-	for i, r := range batch {
-		var left int64 // after a reclaim a share can be below zero, and the others then pay for it
-		for _, units := range r.Shares {
-			left += units
-		}
-		commands[i] = []any{fillStock, r.Key}
-		for _, site := range slices.Sorted(maps.Keys(r.Shares)) {
-			units := max(min(r.Shares[site], left), 0)
-			commands[i], left = append(commands[i], site, units), left-units
-		}
-	}
-	added, unsure, err := sumOf(ctx, c, commands, 1)
-	return Loaded{Counts: Counts{Keys: added}, Kept: int64(len(batch)) - added, Unsure: unsure, done: len(batch)}, err
 }
 
 func addConflicts(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {

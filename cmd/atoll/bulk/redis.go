@@ -30,8 +30,8 @@ type RedisOptions struct {
 
 // A redisSource is such a server. All of it goes into a spool, which is then loaded as a file's is.
 type redisSource struct {
-	RedisOptions
 	*Shortfall
+	prefix   string
 	conn     redis.Conn
 	database string
 	add      func(backup.Record) error
@@ -56,8 +56,8 @@ func SpoolRedis(ctx context.Context, address string, opts RedisOptions) (*Spool,
 	if !ok { // the address is not quoted, for its password
 		return nil, errors.New("give the server as redis://HOST:PORT/DATABASE, with any USER:PASSWORD and an at sign before the host, and percent-encode the signs in the password")
 	}
-	source := &redisSource{RedisOptions: opts, Shortfall: &Shortfall{note: opts.Note}, database: server.Path[1:]}
-	spool, err := spoolImport(source.Shortfall, func(add func(backup.Record) error) error { return source.read(ctx, server, add) })
+	source := &redisSource{prefix: opts.Prefix, Shortfall: &Shortfall{Note: opts.Note}, database: server.Path[1:]}
+	spool, err := spoolImport(source.Shortfall, func(add func(backup.Record) error) error { return source.read(ctx, server, add, opts.Progress) })
 	if err != nil {
 		return nil, fmt.Errorf("wrote nothing from %s: %w", server.Host, cmp.Or(context.Cause(ctx), err))
 	}
@@ -107,7 +107,7 @@ func dialPatiently(ctx context.Context, network, address string) (net.Conn, erro
 	return patientConn{conn}, err
 }
 
-func (r *redisSource) read(ctx context.Context, server *url.URL, add func(backup.Record) error) (err error) {
+func (r *redisSource) read(ctx context.Context, server *url.URL, add func(backup.Record) error, progress func(keys int)) (err error) {
 	if r.scratch, err = scratchFile(); err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func (r *redisSource) read(ctx context.Context, server *url.URL, add func(backup
 		if err := r.readKeys(keys); err != nil {
 			return err
 		}
-		r.Progress(len(keys))
+		progress(len(keys))
 	}
 	return r.checkServerAgain()
 }

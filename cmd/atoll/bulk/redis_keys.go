@@ -128,8 +128,8 @@ func (r *redisSource) measure(names []string, done func(name string, err error) 
 		case err != nil, k.kind == "none":
 		case redisTypes[k.kind].whole == nil:
 			err = flaw("Atoll has no type " + k.kind)
-		case keyProblem(r.Prefix+k.name) != "":
-			err = flaw(keyProblem(r.Prefix + k.name))
+		case keyProblem(r.prefix+k.name) != "":
+			err = flaw(keyProblem(r.prefix + k.name))
 		case k.kind == "string":
 			k.memory = min(k.memory, record.MaxValueBytes)
 			fallthrough
@@ -281,7 +281,7 @@ func (r *redisSource) findTimedFields(keys []*redisKey, members [][]client.Membe
 // spool adds a key that has been read whole.
 func (r *redisSource) spool(k *redisKey, members iter.Seq[client.Member]) (err error) {
 	add := func(name, value string) {
-		one := backup.Record{Key: r.Prefix + k.name, Value: value, ExpiresAt: k.deadline}
+		one := backup.Record{Key: r.prefix + k.name, Value: value, ExpiresAt: k.deadline}
 		if k.kind != "string" {
 			one.Member = sheet.Member{Type: k.kind, Name: name}
 		}
@@ -290,7 +290,7 @@ func (r *redisSource) spool(k *redisKey, members iter.Seq[client.Member]) (err e
 		}
 	}
 	if k.kind == "stream" {
-		k.makeRows(r.Prefix+k.name, members, add)
+		k.makeRows(r.prefix+k.name, members, add)
 	} else {
 		for m := range members {
 			add(m.Name, m.Value)

@@ -11,7 +11,7 @@ import (
 
 // A Shortfall is all that keeps a copy from being whole and true. It names each cause as that is found.
 type Shortfall struct {
-	note func(text string)
+	Note func(text string) // may be nil
 
 	mu                          sync.Mutex
 	skipped, differing, doubted int64
@@ -20,8 +20,8 @@ type Shortfall struct {
 func (s *Shortfall) tell(count *int64, format string, args ...any) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if *count++; s.note != nil {
-		s.note(fmt.Sprintf(format, args...))
+	if *count++; s.Note != nil {
+		s.Note(fmt.Sprintf(format, args...))
 	}
 }
 

@@ -127,7 +127,7 @@ const mostBadRowsNamed = 10
 // SpoolSheet checks a CSV or JSON Lines file, and puts prefix before each key.
 // If any row is bad, the error names the first few.
 func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, error) {
-	return spoolImport(&Shortfall{note: opts.Note}, func(add func(backup.Record) error) error {
+	return spoolImport(&Shortfall{Note: opts.Note}, func(add func(backup.Record) error) error {
 		seen := sightings{}
 		var bad int
 		var empty, padded, formatted oddRows

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"atoll/client"
@@ -97,5 +98,26 @@ func TestAValueThatMeetsAStockDoesNotStopTheOthers(t *testing.T) {
 	defer spool.Close()
 	if done, err := spool.Load(t.Context(), c, bulk.LoadOptions{Existing: bulk.Discard, Progress: func(int) {}}); err != nil || done.Keys != 1 || done.Kept != 1 {
 		t.Errorf("loaded %+v, %v", done, err)
+	}
+}
+
+func TestAStockThatIsLeftWithAnotherTotalIsNamed(t *testing.T) {
+	r := newRestorer(t)
+	for _, key := range []string{"same", "other"} {
+		_, err := r.client.Stock(t.Context(), r.prefix+key, "", 5)
+		meshtest.Must(t, err)
+	}
+	r.backUp()
+	r.do("other", "ATOLL.PUT @ 7")
+	restore, err := bulk.SpoolBackup(&r.file, "")
+	meshtest.Must(t, err)
+	for _, spool := range []*bulk.Spool{restore, r.sheet("same,5,\nother,5,\n")} {
+		var notes string
+		spool.Note = func(text string) { notes += text }
+		_, err = spool.Load(t.Context(), r.client, bulk.LoadOptions{Existing: bulk.Discard, Progress: func(int) {}})
+		meshtest.Must(t, errors.Join(err, spool.Close()))
+		if !strings.Contains(notes, `other"`) || strings.Contains(notes, `same"`) || (spool.Err() == nil) != (spool == restore) {
+			t.Errorf("it gave %v, and the notes %q", spool.Err(), notes)
+		}
 	}
 }

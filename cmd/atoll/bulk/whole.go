@@ -20,6 +20,7 @@ type importer struct {
 	opts     LoadOptions
 	window   *window
 	count    func(Loaded) error
+	room     meshRoom
 	largeOwn func() (map[string]nameSet, error) // the members of each large key
 
 	mu    sync.Mutex
@@ -115,8 +116,6 @@ func (im *importer) writeSmall(ctx context.Context, b batch) (Loaded, error) {
 	return loaded, nil
 }
 
-const isStock = "it is a stock here, which only ATOLL.PUT and ATOLL.TAKE can change"
-
 // noteLeft names a list or a stream that is not written at all, since other collections gain their missing members.
 func (s *Shortfall) noteLeft(r backup.Record) {
 	s.tell(new(int64), "left the %s %.200q as it is here", r.Member.Type, r.Key)
@@ -124,21 +123,4 @@ func (s *Shortfall) noteLeft(r backup.Record) {
 
 func (s *Shortfall) doubtWhole(key string) {
 	s.doubt(fmt.Sprintf("left %.200q as it is, but this user may not read it to check that an earlier run has finished it", key))
-}
-
-// checkStocks names the stocks that an import's values have met, unless those are their totals, as in an export.
-func (s *Spool) checkStocks(ctx context.Context, c *client.Client, stocks []backup.Record) (unequal int64, err error) {
-	var questions [][]any
-	for _, r := range stocks {
-		questions = append(questions, []any{"GET", r.Key})
-	}
-	for i, reply := range c.DoMany(ctx, questions...) {
-		if reply.Err != nil && !errors.Is(reply.Err, client.ErrForbidden) {
-			return 0, reply.Err
-		} else if reply.Value != stocks[i].Value || !stocks[i].ExpiresAt.IsZero() {
-			s.skip(stocks[i].Key, isStock)
-			unequal++
-		}
-	}
-	return unequal, nil
 }

@@ -452,6 +452,7 @@ components:
         unmirrored: {type: boolean, description: "The host or its standby lacks a whole copy, or something that this node holds."}
         unshared_writes: {type: integer, description: "Writes that this node saved alone, and that no other is known to have."}
         store_full: {type: string, description: "Why writes that would grow the store are refused. Absent if they are not."}
+        store_room: {type: integer, description: "About how many bytes the store may still grow by."}
         merge_waits: {type: string, description: "Why this node has no room to take in a merge. Absent if it has."}
         merging: {type: boolean, description: "Another island has joined this one, and this node cannot yet show all of its writes. A cache goes by its keeper's last answer."}
         route: {type: array, items: {type: string}, description: The hops from this node to the host.}

@@ -32,6 +32,8 @@ type Status struct {
 	BehindS int64 `json:"behind_s"`
 	// StoreFull is why writes that would grow the store are refused.
 	StoreFull string `json:"store_full,omitempty"`
+	// StoreRoom is about how many bytes it may still grow by.
+	StoreRoom int64 `json:"store_room"`
 	// MergeWaits is why this node has no room to take in a merge.
 	MergeWaits string `json:"merge_waits,omitempty"`
 	// Outgrown says that this node should keep a copy and is too small to, with no two others that have room in its place. It shows in a warning.

@@ -190,6 +190,11 @@ func (g *Gauge) Refusal(size int64) string {
 	return refusal
 }
 
+// Left is about how much the island's store may grow. size is this node's, which a cache need not give.
+func (g *Gauge) Left(size int64) int64 {
+	return max(g.limit, 0) - min(max(size-g.Notes, g.largest), max(g.limit, 0))
+}
+
 // Shortage is how far a store of this size is past its limit, if it has a Refusal.
 func (g *Gauge) Shortage(size int64) order.Shortage {
 	switch {

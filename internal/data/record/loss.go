@@ -67,6 +67,11 @@ func (v *view) losing() (losers []Sibling) {
 	return losers
 }
 
+// HasEnded reports whether the cell at a dot has reached its deadline. It then neither shows nor is Losing.
+func (s State) HasEnded(dot frontier.Dot) bool {
+	return slices.ContainsFunc(s.view().cells, func(c cell) bool { return c.Dot == dot && !c.isHusk() && (c.life.ended || c.Sibling.life.did(expired)) })
+}
+
 // Unrenewed lists the cells that a renewal had brought back in s, and that have lost with it in a later state.
 // If the renewal has gone to the history there, they pass for ended, and are not Losing.
 func (s State) Unrenewed(later State) (losers []Sibling) {

@@ -312,9 +312,19 @@ func (x *islands) Read(at, now int) (a lives.Answer) {
 	x.do(at, now, record.Op{Kind: record.End, Key: mergedKey})
 	s := x.sites[at]
 	info, state := s.store.Inspect(mergedKey), s.store.State(mergedKey)
-	a.Version = info.Version
-	if kind := state.Type(); kind == record.TypeString {
-		a.Values[0] = amountIn(string(info.Value))
+	a.Version, a.Values, a.Conflicts = info.Version, x.valuesAt(s), conflictsAt(s)
+	if _, exists := state.Value(nil); exists && state.Deadline() != 0 {
+		a.Deadline = int(state.Deadline() - modelEpoch)
+	}
+	for range 4 { // so that what it has listed is not just passing by
+		s.store.Review(s.held, true)
+	}
+	return a
+}
+
+func (x *islands) valuesAt(s *site) (values [lives.Rows]int64) {
+	if kind := s.store.State(mergedKey).Type(); kind == record.TypeString {
+		values[0] = amountIn(string(s.store.Inspect(mergedKey).Value))
 	} else {
 		all := collection.All(kind, mergedKey)
 		all.Gives = collection.Values
@@ -323,22 +333,13 @@ func (x *islands) Read(at, now int) (a lives.Answer) {
 				if x.kindOf(row) != kind || r.member != m.Name {
 					continue
 				}
-				if a.Values[row] = int64(m.Score); kind.HasValues() {
-					a.Values[row] = amountIn(string(m.Value))
+				if values[row] = int64(m.Score); kind.HasValues() {
+					values[row] = amountIn(string(m.Value))
 				}
 			}
 		}
 	}
-	if _, exists := state.Value(nil); exists && state.Deadline() != 0 {
-		a.Deadline = int(state.Deadline() - modelEpoch)
-	}
-	for value := range strings.FieldsSeq(s.losers(0)) {
-		a.Conflicts |= amountIn(value)
-	}
-	for range 4 { // so that what it has listed is not just passing by
-		s.store.Review(s.held, true)
-	}
-	return a
+	return values
 }
 
 func amountIn(value string) int64 {

@@ -65,6 +65,7 @@ type extras struct {
 	hidden   [record.Types]collection.Index
 	suspects collection.Index // the keys of the rows that may have conflicts
 	buried   collection.Index // of those whose cells have all lost to a tomb, with their lives. Such a cell can yet show
+	earlier  []earlierHead    // oldest first
 	tidying
 }
 
@@ -89,7 +90,7 @@ func (m *members) suspected() bool { return m != nil && m.extras != nil && m.sus
 func (m *members) bytes() int64 {
 	size := membersBytes + int64(len(m.key)) + m.shown.Bytes() + m.holds.Bytes()
 	if m.extras != nil {
-		size += membersBytes + m.suspects.Bytes() + m.buried.Bytes() + m.tidying.bytes()
+		size += membersBytes + m.suspects.Bytes() + m.buried.Bytes() + m.tidying.bytes() + int64(len(m.earlier))*earlierHeadBytes
 		for t := range m.hidden {
 			size += m.hidden[t].Bytes()
 		}
@@ -280,6 +281,9 @@ func (s *Store) followHead(m *members, state record.State) {
 	}
 	if change != record.Same && m.extras != nil {
 		s.catchUnlisted(m, &old)
+	}
+	if m.extras != nil {
+		m.earlier = s.history.orphans.withEarlier(m.earlier, &old)
 	}
 	switch {
 	case m.shown.Len() == 0:

@@ -28,6 +28,8 @@ type orphans struct {
 	// The rest of their merge may replace them. Each has its review too.
 	fresh map[frontier.Dot]int
 
+	watched map[string][]record.Sibling // by row; see orphans_watched.go
+
 	byKey map[string][]record.Sibling
 	keys  []string // oldest first; some may have left byKey
 	count atomic.Int64
@@ -48,6 +50,11 @@ type orphan struct {
 // lasts reports whether a loser is not passing by.
 func (t *orphans) lasts(loser *record.Sibling) bool {
 	return loser.LostWithin(t.merged) && t.fresh[loser.Dot] == 0
+}
+
+// keeps reports whether a loser to a rival is an orphan if a join drops it.
+func (t *orphans) keeps(loser *record.Sibling) bool {
+	return t.keepAll || t.listed[loser.Dot] != 0 || t.lasts(loser)
 }
 
 // noteNewLosers is told of a key's losers before a change, and after it.
@@ -85,11 +92,11 @@ func (t *orphans) list(loser frontier.Dot) {
 func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 	t := &h.orphans
 	for _, loser := range before.Without(h.horizon.Horizon).Losing() {
-		keep := t.keepAll || t.listed[loser.Dot] != 0 || t.lasts(&loser)
+		keep := t.keeps(&loser)
 		switch {
-		case after.HasSibling(loser.Dot): // perhaps under a new winner
-			if keep && !t.keepAll {
-				t.list(loser.Dot)
+		case after.HasSibling(loser.Dot) && !after.HasEnded(loser.Dot): // perhaps under a new winner
+			if keep {
+				t.watch(e.Key, loser)
 			}
 		case slices.ContainsFunc(e.Hidden, loser.Is):
 		case !keep:
@@ -116,9 +123,15 @@ func (s *Store) catchHidden(key []byte, was, is *record.Head) {
 	if row.Forked() {
 		rivals := was.Shown(t, was.Known(row)) // a cell that was ahead of its head may never show
 		s.history.catchOrphans(e, rivals, shown)
+		for _, loser := range rivals.Without(s.history.horizon.Horizon).Losing() {
+			if hasDot(e.Hidden, &loser) && s.history.orphans.keeps(&loser) { // from now on it loses by a head that is not settled
+				s.history.orphans.watch(key, loser)
+			}
+		}
 		s.history.orphans.noteNewLosers(append(rivals.Losing(), was.Lost(t, row)...), append(shown.Losing(), e.Hidden...))
 	}
 	s.keepLost(e, was, row, func(loser *record.Sibling) bool { return shown.HasSibling(loser.Dot) })
+	s.catchWatched(e, is)
 }
 
 // fillsCut reports whether a state has a write of the records ahead.
@@ -160,11 +173,23 @@ func (s *Store) keepLost(e *record.Entry, head *record.Head, row record.State, s
 	t, _, _ := record.SplitRowKey(e.Key)
 	h := &s.history
 	row = head.Unaged(t, row, h.horizon.Horizon)
-	settled := head.Within(h.orphans.merged)
-	for _, loser := range head.Lost(t, row) {
-		keep := h.orphans.listed[loser.Dot] != 0 || (settled || loser.LostToRival()) && h.orphans.lasts(&loser)
-		if keep && !stays(&loser) && !hasDot(slices.Concat(e.Hidden, h.inMemory(e.Key)), &loser) {
+	losers := head.Lost(t, row)
+	settled := losers
+	if len(losers) > 0 && !head.Within(h.orphans.merged) {
+		settled = s.lostUnderSettledHead(e.Key, row)
+	}
+	for _, loser := range losers {
+		keep := h.orphans.keepAll || h.orphans.listed[loser.Dot] != 0 || (loser.LostToRival() || hasDot(settled, &loser)) && h.orphans.lasts(&loser)
+		switch {
+		case hasDot(slices.Concat(e.Hidden, h.inMemory(e.Key)), &loser):
+		case stays(&loser):
+			if keep {
+				h.orphans.watch(e.Key, loser)
+			}
+		case keep:
 			h.orphans.catch(e.Key, loser)
+		case h.orphans.review > 0:
+			h.orphans.dropped.Store(true)
 		}
 	}
 }
@@ -273,6 +298,7 @@ func (s *Store) Review(seen frontier.Frontier, caughtUp bool) {
 		isOld := func(_ frontier.Dot, review int) bool { return review <= t.review-len(t.recent) }
 		maps.DeleteFunc(t.listed, isOld)
 		maps.DeleteFunc(t.fresh, isOld)
+		t.endWatches()
 	}
 	s.collections.endUnusedSearches()
 	t.forked.Store(len(s.states.suspects) > 0)

@@ -37,6 +37,7 @@ func (s *Store) listOrphans() (all []orphan) {
 			all = append(all, orphan{key, loser})
 		}
 	}
+	all = append(all, s.watchedMidway()...)
 	stripe.RUnlock()
 	return all
 }
@@ -70,8 +71,18 @@ func (s *Store) Reload(chunk []byte) error {
 					s.history.orphans.add(o)
 				}
 			}
+			s.suspectKey(e.Key)
 		}
 	})
+}
+
+// suspectKey has listings find a key, or a row, that has got an orphan by no join.
+func (s *Store) suspectKey(key []byte) {
+	hash := s.states.hash(key)
+	if s.states.suspect(hash, key); record.IsRow(key) && s.states.state(key).Written() {
+		s.unpack(hash, key)
+		s.change(record.Owner(key), func(m *members) { s.suspectRow(m, key, true) })
+	}
 }
 
 // KeepAllLosers makes an orphan of every loser that a join drops, or ends that. It is for a replay,
@@ -82,14 +93,12 @@ func (s *Store) KeepAllLosers(on bool) {
 	s.history.orphans.keepAll = on
 }
 
-// DiscardOrphans forgets those that TakeOrphans would give.
+// DiscardOrphans forgets those that TakeOrphans would give, and the losers that might have become some. It is for a replay.
 func (s *Store) DiscardOrphans() {
-	if !s.DroppedLosers() {
-		return
-	}
 	s.mu.lock()
 	defer s.mu.unlock()
 	t := &s.history.orphans
+	t.listed, t.watched = nil, nil
 	for i := range t.unsaved {
 		t.archived([]byte(t.unsaved[i].key), &t.unsaved[i].loser)
 	}

@@ -179,6 +179,9 @@ func (s *Store) joinEntry(e *record.Entry, hash uint64, digest record.Digest) {
 		s.history.catchOrphans(e, s.shown(e.Key, before), after)
 		s.catchLost(e, before, after)
 	})
+	if len(s.history.orphans.watched) > 0 && record.IsRow(e.Key) {
+		s.catchWatched(e, s.collections.judging(s.headOver(e.Key)))
+	}
 	if fillsCut {
 		s.history.orphans.noteNewLosers(losing, s.losersOf(e.Key, s.states.state(e.Key)))
 	}

@@ -73,7 +73,7 @@ func (c *conn) awaitsFloor(k *call, ops []record.Op) bool {
 	}
 	wait = max(wait, c.waitFor(c.taken.Floor))
 	if c.floorAt = min(c.now+wait, deadline); wait > 0 {
-		c.wakeBy(c.floorAt)
+		c.wakeBy(c.floorAt) // it need not be at the front
 	}
 	return wait > 0
 }

@@ -123,3 +123,17 @@ func TestAnOldGoClientsDoubtFromAClockThatIsAheadIsTakenOn(t *testing.T) {
 	}
 	f.dial().script("ATOLL.SESSION "+string(token.Text(0)), "a1....")
 }
+
+// A far alarm rings early, and the write then waits for its token, which a cache had left to its keeper.
+func TestAWriteThatWaitsForAFloorIsAnsweredIfItsCacheBecomesAKeeper(t *testing.T) {
+	f := start(t, Config{})
+	f.cache.Store(true)
+	c := f.dial()
+	token := session.Token{ID: 1, Floor: f.MeshTime(f.Now()) + 600, Elsewhere: frontier.Of(frontier.Range{Origin: 2, First: 1, Last: 1})}
+	c.script("ATOLL.SESSION "+string(token.Text(0)), "a1....")
+	c.send("SET k 1")
+	time.Sleep(50 * time.Millisecond)
+	f.cache.Store(false)
+	f.server.each(func(c *conn) { c.sock.wake() })
+	c.expect("-TRYAGAIN...")
+}

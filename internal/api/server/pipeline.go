@@ -259,8 +259,7 @@ func (c *conn) countReads(k *call, delta int) {
 	}
 }
 
-// reply answers the call at the front, or reports false if it must wait.
-func (c *conn) reply(k *call) bool {
+func (c *conn) replyUnlessHeld(k *call) bool {
 	if k.flight != nil {
 		return c.answerWrite(k)
 	}
@@ -282,7 +281,10 @@ func (c *conn) reply(k *call) bool {
 		return c.answerMessages(k)
 	case !c.authed && !k.cmd.open:
 		c.out.Error(errNoAuth)
-	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.now < c.floorAt), c.awaitsUsers(k):
+	case k.cmd.kind == write && c.now < c.floorAt:
+		c.wakeBy(c.floorAt)
+		return false
+	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0), c.awaitsUsers(k):
 		return false
 	case k.cmd.kind == write:
 		c.unstarted = !c.awaitsToken()

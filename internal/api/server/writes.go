@@ -177,8 +177,7 @@ func (c *conn) answerWrite(k *call) bool {
 		return false
 	}
 	landed, ops := f.landed.Load(), f.request.Ops[k.first:k.end]
-	if due := k.arrived + c.server.backstop; c.now < due && (!landed || c.awaitsFollowers(k)) {
-		c.wakeBy(due)
+	if c.now < k.arrived+c.server.backstop && (!landed || c.awaitsFollowers(k)) {
 		return false
 	} else if k.cmd.rides {
 		c.answerRider(k)

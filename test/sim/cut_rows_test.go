@@ -160,3 +160,23 @@ func TestAPipelineOnHashesThatMayBeEmptyGoesOnInAMerge(t *testing.T) {
 		}
 	})
 }
+
+func TestACollectionDoesNotExistWithNoMemberAfterACutMerge(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.inMidMerge(func() { b.runs("b-1", "SADD crew ana; RPUSH jobs first") })
+		b.runs("a-1", "EXPIRE crew 900; LPOP jobs")
+		b.cutMergeShort()
+		for _, node := range []string{"a-1", "a-2"} {
+			if got := b.members(node, allOf(record.TypeSet, "crew")); got != "refused" && got != "ana" {
+				b.t.Errorf("%s gives the members %q", node, got)
+			}
+			b.wantMembers(node, allOf(record.TypeList, "jobs"), "")
+		}
+		if o := b.runAll("a-1", "SET x 1;SCARD crew")[0]; o.Fate != order.Refused {
+			b.t.Errorf("a transaction got %+v", o)
+		}
+		b.runs("a-1", "SADD crew bo")
+		b.wantMembers("a-1", allOf(record.TypeSet, "crew"), "bo")
+	})
+}

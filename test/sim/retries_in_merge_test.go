@@ -3,9 +3,11 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"atoll/internal/api/server"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
@@ -89,5 +91,27 @@ func TestARepeatJustAfterAHealWaitsForTheOtherSidesRun(t *testing.T) {
 			b.t.Fatal("the new ID has waited for the parcel")
 		}
 		b.expectOnce("a-1", "first", record.Repeated, 1)
+	})
+}
+
+func TestARepeatIsAnsweredOnlyOnceItsKeeperShowsTheFirstRun(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		ops, _ := server.QueuedOps("RPUSH jobs new")
+		push := record.Once(nil, []byte("id"), ops)
+		b.runs("a-1", "RPUSH jobs old")
+		b.inMidMerge(func() {
+			for _, op := range b.bulk("near", 3<<20) {
+				b.save("a-0", op)
+			}
+			b.save("a-1", push...)
+		})
+		for end := b.now + time.Minute; b.now < end; b.Run(500 * ms) {
+			if s := b.answerTo(b.send("b-1", push...)); s.Fate == order.Saved && s.Results[0].Verdict() == record.Repeated {
+				break
+			}
+		}
+		if got := b.members("b-1", allOf(record.TypeList, "jobs")); !strings.Contains(got, "new") {
+			b.t.Errorf("the list is %q", got)
+		}
 	})
 }

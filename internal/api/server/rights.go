@@ -209,6 +209,7 @@ func refusalFor(u *users.User, cmd *command, args [][]byte) string {
 		if !u.MayListen(args[1], false) {
 			return errNoChannel
 		}
+	case len(cmd.parts) > 0: // each has been judged
 	case cmd.kind == write && cmd.ops != nil:
 		if slices.Contains(showsNoValue, name) {
 			if !u.Writable.Match(args[1]) {

@@ -84,8 +84,9 @@ func TestAWriteThatShowsNoValueNeedsNoRightToRead(t *testing.T) {
 	f, mesh, _ := startWithAna(t)
 	mesh.setAna(t, "resetkeys %W~log")
 	for line, want := range map[string]bool{"ltrim log 0 9": true, "lset log 0 a": true, "lrem log 0 a": true, "linsert log before a b": true,
-		"lpushx log a": true, "xtrim log maxlen 5": true, "append log a": true, "ltrim other 0 9": false, "lpop log": false, "lmove log log left left": false} {
-		if args := argsOfLine(line); (refusalFor(f.server.User("ana"), find(args[0]), args) == "") != want {
+		"lpushx log a": true, "xtrim log maxlen 5": true, "append log a": true, "atoll.exec 4 ltrim log 0 9": true, "atoll.exec 2 lpop log": false, "ltrim other 0 9": false, "lpop log": false, "lmove log log left left": false} {
+		args := argsOfLine(line)
+		if cmd, _ := lookup(args); (refusalFor(f.server.User("ana"), cmd, args) == "") != want {
 			t.Errorf("%s should be allowed: %v", line, want)
 		}
 	}

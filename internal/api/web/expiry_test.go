@@ -63,6 +63,17 @@ func TestTheRightToGetExIsEnoughToPatchAString(t *testing.T) {
 	callerOf(t, m, meshtest.Keeper).expect(204, "", "PATCH /v1/keys/k?ttl=60", "", basic("ward")...)
 }
 
+func TestAUserWithNoTransactionsCanTakeAHashsDeadlineAway(t *testing.T) {
+	m := meshtest.Start(t)
+	admin, c := appAt(t, m, meshtest.Keeper, ""), callerOf(t, m, meshtest.Keeper)
+	admin.expect("HSET k f v", "1", "EXPIRE k 900", "1", "ACL SETUSER ward on >ward123 ~* +@read +@write", "OK")
+	for range 2 {
+		c.expect(204, "", "PATCH /v1/keys/k?ttl=none", "", basic("ward")...)
+	}
+	c.expect(404, "", "PATCH /v1/keys/missing?ttl=none", "", basic("ward")...)
+	admin.expect("TTL k", "-1")
+}
+
 func TestTheDashboardShowsADeadline(t *testing.T) {
 	t.Parallel()
 	b, c, prefix := openTab(t), callerOf(t, calm(t), meshtest.Cache), meshtest.Prefix(t)

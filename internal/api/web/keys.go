@@ -140,6 +140,11 @@ func retimeKey(s *session, key string) error {
 		command = []any{"PEXPIRE", key, ttl[1]}
 	}
 	result, err := s.write(command...)
+	if errors.Is(err, client.ErrForbidden) && len(ttl) == 1 { // a user may have no right to transactions
+		if result, err = s.write("PERSIST", key); err == nil && result == int64(0) {
+			result, err = s.Do(s.r.Context(), "EXISTS", key)
+		}
+	}
 	if errors.Is(err, client.ErrForbidden) { // a user may have the rights to strings alone
 		return s.apply(errNoKey, append([]any{"GETEX", key}, ttl...)...)
 	} else if both, ok := result.([]any); ok {

@@ -67,9 +67,25 @@ func (v *view) losing() (losers []Sibling) {
 	return losers
 }
 
-// HasEnded reports whether the cell at a dot has reached its deadline. It then neither shows nor is Losing.
-func (s State) HasEnded(dot frontier.Dot) bool {
-	return slices.ContainsFunc(s.view().cells, func(c cell) bool { return c.Dot == dot && !c.isHusk() && (c.life.ended || c.Sibling.life.did(expired)) })
+// Spares reports whether a loser of an earlier state is still Losing in s, or shows. One that has reached its deadline
+// does neither, nor does a removal whose rivals have gone.
+func (s State) Spares(loser *Sibling) bool {
+	if !s.HasSibling(loser.Dot) {
+		return false
+	} else if !loser.exists() {
+		return slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.Dot == loser.Dot })
+	}
+	return !slices.ContainsFunc(s.view().cells, func(c cell) bool {
+		return c.Dot == loser.Dot && !c.isHusk() && (c.life.ended || c.Sibling.life.did(expired))
+	})
+}
+
+// Orphaned is a loser as a history must have it, once its key's state is s. A removal that stays there would else pass for the winner.
+func (s State) Orphaned(loser Sibling) Sibling {
+	if !loser.exists() && s.HasSibling(loser.Dot) {
+		loser.loss.cause = lapsed
+	}
+	return loser
 }
 
 // Unrenewed lists the cells that a renewal had brought back in s, and that have lost with it in a later state.

@@ -55,6 +55,8 @@ func (q *Requester) holdingFor(op *record.Op, shown frontier.Frontier, hostLacks
 	}
 	s, merging := q.current, hostLacks || len(q.unmerged) > 0 || len(shown) > 0
 	switch {
+	case op.Kind == record.Guard && op.Delta > 0 && len(q.unmerged) > 0: // see showsRun
+		return &holding{held: q.Replica.Held()}
 	case op.Kind == record.AddEntry && merging, op.Kind == record.Push && (hostLacks || len(shown) > 0):
 	case op.Kind != record.OnStream && !readsRows(op), record.IsRow(op.Key), !merging && s.named.Covers(q.Replica.Seen()):
 		return nil

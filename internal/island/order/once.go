@@ -95,7 +95,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	v := record.Unknown
 	if done := record.First(notes, record.Done); done == nil {
 		v = s.admit(g.op, steps, notes)
-	} else if !s.hasWriteOf(done) {
+	} else if !s.hasWriteOf(done) || !s.showsRun(g, steps, done) {
 		v = record.Unknown
 	} else if !record.SameCommand(done.Command, g.op.Value) {
 		v = record.OtherCommand
@@ -202,6 +202,18 @@ func (s *sequencer) hasWriteOf(done *record.Note) bool {
 		return len(done.Command) > 0
 	}
 	return s.holds(done.Dot)
+}
+
+// showsRun reports whether the app's keeper will show an earlier run once it has a repeat's batch. That has the states of the steps' keys,
+// but not the rows that the host had picked for them.
+func (s *sequencer) showsRun(g *step, steps []step, done *record.Note) bool {
+	if g.holding == nil || done.Dot == (frontier.Dot{}) || g.holding.held.Has(done.Dot) || s.own.Has(done.Dot) {
+		return true
+	}
+	return !slices.ContainsFunc(steps, func(st step) bool {
+		k := st.op.Kind
+		return k != record.Open && k != record.Del && k != record.Expire && !record.IsRow(st.op.Key) && s.state(&st).HasHead()
+	})
 }
 
 // learn lists an ID's notes, with those that came with its guard, but for runs that have been undone. It orders the doubts that are new.

@@ -156,3 +156,24 @@ func TestALostMemberLastsWhileItsHeadKeepsChanging(t *testing.T) {
 		t.Errorf("the conflicts are %q", got)
 	}
 }
+
+func TestALostRemovalStaysListedOnceItsWinnerHasGone(t *testing.T) {
+	for name, end := range map[string]func(x *islands){
+		"expiry":               func(x *islands) { x.Expire(0, 10, 20) },
+		"a third island's DEL": func(x *islands) { x.Delete(2, 10); x.Merge(0, 2, 11) },
+	} {
+		x := newIslands(3).(*islands)
+		x.Put(0, 1, 1, 1, 0)
+		x.Put(0, 2, 2, 2, 0)
+		x.Merge(1, 0, 3)
+		x.Remove(0, 1, 4)
+		x.Put(1, 1, 4, 5, 0)
+		x.Merge(2, 1, 6)
+		x.Merge(0, 1, 7)
+		x.Read(0, 8)
+		end(x)
+		if x.Read(0, 30); len(x.sites[0].store.Inspect(mergedKey).Conflicts) != 1 {
+			t.Errorf("after %s the key is %+v", name, x.sites[0].store.Inspect(mergedKey))
+		}
+	}
+}

@@ -115,6 +115,8 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 			}
 			if v.Index = s.draftOf(key, &head).Index; !s.mayRead(key, state, &head) || !s.renames(st) && !s.show(q, key, &head) {
 				v.Status = collection.Unsettled
+			} else if st.op.Kind == record.Select && q.By != collection.Name && s.lacksEveryMember(key, &head) {
+				v.Status, s.veto = collection.Unsettled, record.Unmerged
 			}
 		}
 		return v

@@ -94,7 +94,7 @@ func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 	for _, loser := range before.Without(h.horizon.Horizon).Losing() {
 		keep := t.keeps(&loser)
 		switch {
-		case after.HasSibling(loser.Dot) && !after.HasEnded(loser.Dot): // perhaps under a new winner
+		case after.Spares(&loser): // perhaps under a new winner
 			if keep {
 				t.watch(e.Key, loser)
 			}
@@ -104,7 +104,7 @@ func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 				t.dropped.Store(true)
 			}
 		case !slices.ContainsFunc(h.inMemory(e.Key), loser.Is):
-			t.catch(e.Key, loser)
+			t.catch(e.Key, after.Orphaned(loser))
 		}
 	}
 	for _, loser := range append(before.Unrenewed(after), e.State.Unrenewed(after)...) { // either side may have had the renewal

@@ -108,6 +108,7 @@ func (sel *selection) open(key []byte) collection.View {
 	}
 	if !sel.query.Single() && sel.snapshot < 0 {
 		sel.needWhole(key)
+		sel.needMember(key, m)
 	}
 	v := collection.View{Exists: true, Type: m.head.Type, Index: &m.shown, Value: sel.value, Head: sel.head}
 	if v.Type == record.TypeStream {
@@ -135,6 +136,15 @@ func (sel *selection) members(key []byte) *members {
 func (sel *selection) needWhole(key []byte) {
 	if sel.witness != nil {
 		sel.witness(key, record.TiedTo(sel.store.Needed(key, sel.store.states.state(key).Ties())))
+	}
+}
+
+// needMember has the read refused if a collection exists only by members that have yet to come. One that may have been emptied here
+// reads as empty, unless the read could also show that it exists.
+func (sel *selection) needMember(key []byte, m *members) {
+	q := sel.query
+	if sel.witness != nil && q.By != collection.Name && m.shown.Len() == 0 && (q.InStep || !m.head.MayBeHollow()) && m.head.Type != record.TypeStream {
+		sel.witness(key, record.TiedTo(sel.store.Needed(key, m.head.Live)))
 	}
 }
 

@@ -5,10 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"atoll/cmd/atoll/settings"
 )
 
 func main() {
@@ -58,11 +59,8 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 // unprefixed is an error's text without the name that the client puts first.
 func unprefixed(err error) string { return strings.TrimPrefix(err.Error(), "atoll: ") }
 
-// urlLogin reaches to a line's last @, since a password may hold any sign. Cleaning a path leaves only one of the slashes.
-var urlLogin = regexp.MustCompile(`(://?).*@`)
-
 // printable is an error's text without the password of any URL. Errors quote what was typed, and end up in logs.
-func printable(err error) string { return urlLogin.ReplaceAllString(unprefixed(err), "$1***@") }
+func printable(err error) string { return settings.WithoutLogin(unprefixed(err)) }
 
 // advise adds a line that says what to do about an error.
 func advise(err error, advice string) error { return fmt.Errorf("%w\n%s", err, advice) }

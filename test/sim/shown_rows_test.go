@@ -267,3 +267,30 @@ func TestAWriteThatPicksMembersPassesOverNoneThatItsKeeperShows(t *testing.T) {
 		b.Do("{do: heal}")
 	})
 }
+
+func TestAStreamDoesNotGoBackOnACommandThatOnlyReadItsRows(t *testing.T) {
+	t.Parallel()
+	for writer, app := range map[string]string{"a-1": "b-1", "b-1": "a-1"} {
+		t.Run("the app is at "+app, func(t *testing.T) {
+			onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+				b.runs("a-1", "XADD log * n 1;XADD log * n 2;XADD log * n 3")
+				b.inMidMerge(func() {
+					for _, op := range b.bulk("near", 3<<20) {
+						b.save("a-0", op)
+					}
+					b.runs(writer, "XGROUP CREATE log g 0;XTRIM log MAXLEN 1")
+				})
+				b.Run(2 * time.Second)
+				b.runs(app, "XGROUP CREATE log g 0")
+				b.Machine(app).readStream("log", "XPENDING KEY g", func(_ [][]string, r stream.Reply) {
+					if r.Refusal != "" {
+						b.t.Errorf("after BUSYGROUP, XPENDING gives %s", r.Refusal)
+					}
+				})
+				b.runs(app, "XTRIM log MAXLEN 1")
+				b.wantEntries(app, "3")
+				b.stillMerging(app, writer)
+			})
+		})
+	}
+}

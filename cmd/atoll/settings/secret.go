@@ -2,8 +2,12 @@ package settings
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
+	"regexp"
+
+	"atoll/internal/data/secret"
 )
 
 // byteOrderMark is what some editors start a text file with.
@@ -15,6 +19,9 @@ func ReadSecret(path, variable string, warn func(path string)) ([]byte, error) {
 	if path == "" {
 		return bytes.TrimSpace([]byte(os.Getenv(variable))), nil
 	}
+	if secret.Made([]byte(path)) { // an error would quote it
+		return nil, errors.New("a secret was given in the place of its file's name")
+	}
 	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
 		warn(path)
 	}
@@ -24,3 +31,9 @@ func ReadSecret(path, variable string, warn func(path string)) ([]byte, error) {
 	}
 	return text, err
 }
+
+// urlLogin reaches to a line's last @, since a password may hold any sign. Cleaning a path leaves only one of the slashes.
+var urlLogin = regexp.MustCompile(`(://?).*@`)
+
+// WithoutLogin hides the user and password of any URL in a text.
+func WithoutLogin(text string) string { return urlLogin.ReplaceAllString(text, "$1***@") }

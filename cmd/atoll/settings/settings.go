@@ -71,7 +71,7 @@ func (s *Settings) Print(out io.Writer) error {
 	fmt.Fprintln(table, "SETTING\tVALUE\tFROM")
 	s.flags.VisitAll(func(flag *pflag.Flag) {
 		if !flag.Hidden && s.known.Lookup(flag.Name) != nil {
-			fmt.Fprintf(table, "%s\t%s\t%s\n", flag.Name, text(flag), cmp.Or(s.sources[flag.Name], "the default"))
+			fmt.Fprintf(table, "%s\t%s\t%s\n", flag.Name, WithoutLogin(text(flag)), cmp.Or(s.sources[flag.Name], "the default"))
 		}
 	})
 	return table.Flush()

@@ -39,6 +39,8 @@ func TestTheSlowLogIsShortAndHoldsNoPassword(t *testing.T) {
 	c.matches("SLOWLOG GET", `^\[\[:?2 \S+ \S+ \[auth\] .*\[:?1 .*\[SET k v{128}\.\.\. \(2 more bytes\)\][^[]*$`)
 	c.script("ATOLL.ONCE id ACL SETUSER u >hunter3", "-ERR ...")
 	c.matches("SLOWLOG GET 1", `\[atoll.once\]`)
+	c.script("CONFIG SET requirepass hunter4", "-ERR ...")
+	c.matches("SLOWLOG GET 1", `\[config\]`)
 	c.script("CONFIG SET slowlog-log-slower-than -1", "+OK", "SLOWLOG RESET", "+OK")
 	c.matches("SLOWLOG LEN", `^:?0$`)
 }

@@ -58,7 +58,7 @@ func loggedArgs(k *call) (words []string) {
 	if cmd.name == "atoll.once" {
 		cmd = cmp.Or(find(k.args[2]), cmd)
 	}
-	if cmd.open || cmd.name == "acl" || cmd.name == "exec" {
+	if cmd.open || cmd.name == "acl" || cmd.name == "config" || cmd.name == "exec" {
 		return []string{k.cmd.name}
 	}
 	for i, arg := range k.args {

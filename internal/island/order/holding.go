@@ -71,7 +71,7 @@ func (q *Requester) holdingFor(op *record.Op, shown frontier.Frontier, hostLacks
 	if hostLacks && state.Type() == record.TypeList {
 		h.items = uint64(q.Replica.Store().MemberCount(key, new(state.Head())))
 	}
-	if readsRows(op) && len(coming) > 0 {
+	if len(coming) > 0 && (readsRows(op) || trims(op)) {
 		q.listMembers(h, key, coming)
 	}
 	return h

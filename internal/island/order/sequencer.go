@@ -254,7 +254,7 @@ func (s *sequencer) runAll(steps []step) bool {
 	defer s.endWork()
 	clear(s.results)
 	s.readKeys, s.spansKeys = s.readKeys[:0], nil
-	s.showing.rows, s.showing.bytes, s.showing.whole = nil, 0, nil
+	s.showing.rows, s.showing.bytes, s.showing.whole, s.showing.carried = nil, 0, nil, nil
 	s.sawPart = nil
 	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()

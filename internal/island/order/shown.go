@@ -15,9 +15,10 @@ import (
 
 // showing is the rows that the request being run has read, and that its keeper may lack.
 type showing struct {
-	rows  [][]byte
-	bytes int
-	whole map[*memberList]frontier.Frontier // the collections that have all their rows among those, as far as some records go
+	rows    [][]byte
+	bytes   int
+	carried []record.Entry                    // rows that the host lacks too, and has asked for
+	whole   map[*memberList]frontier.Frontier // the collections that have all their rows among those, as far as some records go
 
 	// These outlast the request.
 	lists       map[shownTo]*memberList
@@ -147,6 +148,11 @@ func (s *sequencer) logShown() {
 	slices.SortFunc(w.rows, bytes.Compare)
 	for _, row := range slices.CompactFunc(w.rows, bytes.Equal) {
 		s.add(row, s.Latest(row).Clone(), nil)
+	}
+	for _, e := range w.carried {
+		if state := s.Latest(e.Key); !e.State.Within(state.Past()) {
+			s.add(e.Key, record.Join(state, e.State).Clone(), nil)
+		}
 	}
 }
 

@@ -36,6 +36,9 @@ func (s *sequencer) runOnStream(given *step) record.Result {
 		}
 		_, rows := s.rowsOf(st, o.head)
 		isWhole = rows.Holds == nil && !rows.Behind
+		if st.op.Kind == record.OnStream {
+			s.showReads(st, &o.head, rows)
+		}
 		return stream.Run(st.op.Value, rows)
 	})
 	if isWhole && outcome != nil && outcome.Added != (stream.ID{}) && !outcome.InLane {
@@ -261,6 +264,7 @@ func (s *sequencer) viewOfStream(key []byte, asksForGroups bool, head *record.He
 	state := func(name string, complete bool) record.State {
 		if row.op.Key, row.carries = record.AppendRowKey(row.op.Key[:0], record.TypeStream, key, name), false; complete {
 			s.completeRow(row, head)
+			s.showCarried(row)
 		}
 		return s.state(row)
 	}

@@ -28,6 +28,18 @@ A turn in doubt does not hold up the next. Its ID goes into a pool, and any late
 
 Closing at the deadline was the first plan. But the kernel may have acknowledged a reply that the client has not read, which earns a receipt. Closing only the sending side has the node answer at once, with the job or with nil.
 
+## Cost
+
+Thirty workers on three nodes drained 20,000 jobs of 100 bytes with `BLPOP`, on four cores of a crowded machine. The three programs ran in turn, three times.
+
+| | Pops a second |
+|---|---|
+| 0.6.0 | 2,280, 3,713, 4,369 |
+| These changes and the queue of errands, on takings | 3,845, 4,391, 5,031 |
+| With holds too | 2,905, 3,644, 4,272 |
+
+The noise is larger than the differences.
+
 ## Left
 
 - An idle Go worker still costs the host a look every 0.75 s.

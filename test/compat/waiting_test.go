@@ -4,6 +4,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"atoll/internal/data/phrase"
 	"atoll/test/drill/meshtest"
@@ -23,7 +24,7 @@ func TestTheNilOfABlockedPopIsItsIDsAnswer(t *testing.T) {
 func TestAWaitingRepeatGetsWhatItsIDTakesElsewhere(t *testing.T) {
 	m, err := meshtest.Calm()
 	must(t, err)
-	for _, timeout := range []string{"3", "0"} {
+	for _, timeout := range []string{"4", "0"} {
 		t.Run(timeout, func(t *testing.T) {
 			t.Parallel()
 			prefix, addr := meshtest.Prefix(t), m.Addr(meshtest.Keeper)
@@ -31,6 +32,7 @@ func TestAWaitingRepeatGetsWhatItsIDTakesElsewhere(t *testing.T) {
 			first := dial(t, addr, 2).block(other, "ATOLL.ONCE ~id BLPOP ~q 0", prefix)
 			dial(t, addr, 2).block(other, "BLPOP ~q 0", prefix)
 			repeat := dial(t, addr, 2).block(other, "ATOLL.ONCE ~id BLPOP ~q "+timeout, prefix)
+			time.Sleep(1500 * time.Millisecond) // past any try that follows the start of a watch
 			other.pipeline(words("RPUSH ~q a", prefix))
 			expect(t, "the repeat", repeat(), first())
 		})

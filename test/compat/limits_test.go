@@ -96,13 +96,13 @@ func limits(isCache bool) (all []limit) {
 			return one(words(r.Replace(line), key)...)
 		}})
 	}
-	for _, line := range []string{"SET LONGKEY VALUE", "INCR LONGKEY", "HSET LONGKEY MEMBER VALUE", "ZADD LONGKEY 1 MEMBER", "XADD LONGKEY * f v", "ATOLL.STOCK LONGKEY base 1"} {
+	for _, line := range []string{"SET LONGKEY VALUE", "INCR LONGKEY", "HSET LONGKEY MEMBER VALUE", "ZADD LONGKEY 1 VALUE", "XADD LONGKEY * f v", "ATOLL.STOCK LONGKEY base 1"} {
 		sized("a key", 1024, anyForm, line)
 	}
-	for _, line := range []string{"SET ~ TEXT", "APPEND ~ TEXT", "SETRANGE ~ LAST x", "HSET ~ f TEXT"} {
+	for _, line := range []string{"SET ~ TEXT", "APPEND ~ TEXT", "SETRANGE ~ LAST x", "HSET ~ f TEXT", "ZADD ~ 1 TEXT", "GEOADD ~ 1 1 TEXT"} {
 		sized("a value", 65536, anyForm, line)
 	}
-	for _, line := range []string{"HSET ~ TEXT v", "HINCRBY ~ TEXT 1", "SADD ~ TEXT", "ZADD ~ 1 TEXT", "GEOADD ~ 1 1 TEXT"} {
+	for _, line := range []string{"HSET ~ TEXT v", "HINCRBY ~ TEXT 1", "SADD ~ TEXT"} {
 		sized("a member", 4096, anyForm, line)
 	}
 	sized("units", 1_000_000_000, anyForm, "ATOLL.STOCK ~ base NUMBER")

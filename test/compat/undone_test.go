@@ -13,7 +13,7 @@ import (
 var (
 	refusedAnywhere = []string{
 		"SET *1025 v", "SET \xff\x00\xfe\xa7\x01x v", "SET ~k *65537", "RPUSH ~k *65537", "APPEND ~text *65536", "SETRANGE ~text 65536 v", "SETRANGE ~text 65530 *10",
-		"HSET ~k *4097 v", "HSET ~k f *65537", "SADD ~k *4097", "ZADD ~k 1 *4097", "ZINCRBY ~k 1 *4097", "SMOVE ~k ~set *4097", "GEOADD ~k 1 1 *4097", "SSCAN ~set 0 MATCH *60000",
+		"HSET ~k *4097 v", "HSET ~k f *65537", "SADD ~k *4097", "ZADD ~k 1 *65537", "ZINCRBY ~k 1 *65537", "SMOVE ~k ~set *4097", "GEOADD ~k 1 1 *65537", "SSCAN ~set 0 MATCH *60000",
 		"XADD ~k * f *65000", "XADD ~k 1-1 f v", "XADD ~k 18446744073709551615-* f v", "XGROUP CREATE ~k *5000 0 MKSTREAM", "XGROUP CREATE ~k g 0 MKSTREAM ENTRIESREAD 1",
 		"XCLAIM ~k g c 0 1-1 LASTID 1-1", "SADD ~k" + strings.Repeat(" m", 5000), "MSET ~k *65536 ~k *65536 ~k *65536 ~k *65536",
 		"SUNIONSTORE ~k ~set", "MGET" + strings.Repeat(" ~text", 200),

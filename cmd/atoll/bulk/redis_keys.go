@@ -30,7 +30,7 @@ var redisTypes = map[string]redisType{
 	"string": {whole: []any{"GETRANGE", 0, record.MaxValueBytes}, swell: 1},
 	"hash":   {[]any{"HGETALL"}, "HLEN", 8, record.MaxMemberBytes + record.MaxValueBytes},
 	"set":    {[]any{"SMEMBERS"}, "SCARD", 8, record.MaxMemberBytes},
-	"zset":   {[]any{"ZRANGE", 0, -1, "WITHSCORES"}, "ZCARD", 8, record.MaxMemberBytes},
+	"zset":   {[]any{"ZRANGE", 0, -1, "WITHSCORES"}, "ZCARD", 8, record.TypeSortedSet.MaxNameBytes()},
 	"list":   {[]any{"LRANGE", 0, -1}, "LLEN", 100, record.MaxValueBytes},
 	"stream": {[]any{"XRANGE", "-", "+"}, "XLEN", 100, record.MaxValueBytes},
 }

@@ -12,6 +12,8 @@ type Limits struct {
 	Args         int // arguments, with the command's name
 	ArgBytes     int // bytes in one argument
 	CommandBytes int // bytes in the whole command, as sent
+	// Longer may be nil. It gives the limit for an argument that passes ArgBytes, by those before it.
+	Longer func(before [][]byte) int
 }
 
 // A command that breaks a limit is skipped, and the next one is read as usual.
@@ -112,7 +114,7 @@ func (p *Parser) array(in []byte) (args [][]byte, used int, err error) {
 		}
 		end := used + n + size + 2
 		switch {
-		case size > p.Limits.ArgBytes:
+		case size > p.Limits.ArgBytes && (p.Limits.Longer == nil || size > p.Limits.Longer(p.args)):
 			p.skipArgs = count
 			return nil, used, ErrArgTooLarge
 		case end > p.Limits.CommandBytes:

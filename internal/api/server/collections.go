@@ -24,7 +24,7 @@ import (
 const errOtherType = "WRONGTYPE Operation against a key holding the wrong kind of value"
 
 var (
-	errMemberTooLarge = fmt.Sprintf("ERR field or member too large: the limit is %d bytes", record.MaxMemberBytes)
+	errMemberTooLarge = fmt.Sprintf("ERR field or member too large: the limit is %d bytes, or %d in a sorted set", record.MaxMemberBytes, record.TypeSortedSet.MaxNameBytes())
 	errTooManyMembers = fmt.Sprintf("ERR %s: one command may look at %d members, and give %d bytes, or %d on a cache; HSCAN, SSCAN and ZSCAN give them in pages",
 		phrase.ReplyTooLarge, collection.MaxWork, maxReplyBytes, cache.MaxAnswerBytes)
 )
@@ -222,7 +222,7 @@ func scanning(name string, t record.Type, bare, summary string) *command {
 	}, summary)
 	cmd.pick = func(c *conn, args [][]byte) (*collection.Query, string) {
 		q, refusal := scanMembers(t, bare, args)
-		q.Names[0], refusal = c.readCursor(args[2], record.MaxMemberBytes, refusal)
+		q.Names[0], refusal = c.readCursor(args[2], t.MaxNameBytes(), refusal)
 		return q, refusal
 	}
 	return cmd
@@ -310,7 +310,7 @@ func rowOps(ops []record.Op, t record.Type, key []byte, args [][]byte, group int
 	ops = append(slices.Grow(ops, 1+rows), record.OpenOp(t, key, rows))
 	for some := range slices.Chunk(args, group) {
 		op := model(some)
-		if len(op.Key) > record.MaxMemberBytes {
+		if len(op.Key) > t.MaxNameBytes() {
 			return nil, errMemberTooLarge
 		}
 		ops = append(ops, onRow(op, t, key))

@@ -54,12 +54,24 @@ const (
 
 var (
 	// The command limit leaves room for the encoding of a request's ops.
-	clientLimits   = resp.Limits{Args: 1 + record.MaxOps, ArgBytes: record.MaxValueBytes, CommandBytes: record.MaxRequestBytes * 3 / 4}
+	clientLimits   = resp.Limits{Args: 1 + record.MaxOps, ArgBytes: record.MaxValueBytes, CommandBytes: record.MaxRequestBytes * 3 / 4, Longer: longestSpelling}
 	strangerLimits = resp.Limits{Args: 10, ArgBytes: MaxPasswordBytes, CommandBytes: 4 << 10}
 
 	errKeyTooLarge   = fmt.Sprintf("ERR key too large: the limit is %d bytes", record.MaxKeyBytes)
 	errReplyTooLarge = fmt.Sprintf("ERR reply too large: the limit is %d bytes", maxReplyBytes)
 )
+
+// longestSpelling is the limit for an argument of the commands that take a version or a cursor, which may spell out a member.
+func longestSpelling(before [][]byte) int {
+	if len(before) > 2 && named(before[0], "atoll.once") {
+		before = before[2:]
+	}
+	if len(before) > 1 && named(before[0], "zscan", "atoll.membersat", "atoll.dump", "atoll.dumpat",
+		"atoll.dismiss", "atoll.restore", "atoll.restoreif", "atoll.restoreloser", "atoll.addconflict") {
+		return record.MaxVersionBytes
+	}
+	return 0
+}
 
 // limitError words the parser's refusal of a command.
 func limitError(err error) string {

@@ -143,7 +143,7 @@ func onConflict(ops []record.Op, key, version []byte, opOf func(key, version []b
 	own, t, member := record.SplitMemberVersion(string(version))
 	if t == record.TypeString {
 		return append(ops, opOf(key, version)), ""
-	} else if len(member) > record.MaxMemberBytes {
+	} else if len(member) > t.MaxNameBytes() {
 		return nil, errMemberTooLarge
 	}
 	op, head := onRow(opOf(member, []byte(own)), t, key), record.Op{Kind: record.Require, Key: key, Delta: 2}

@@ -62,8 +62,8 @@ func (m Member) Problem(value string) string {
 	switch {
 	case t == record.TypeString:
 		return fmt.Sprintf("the type %.80q is not hash, set, zset, list or stream", m.Type)
-	case len(m.Name) > record.MaxMemberBytes:
-		return fmt.Sprintf("the member is longer than %d bytes", record.MaxMemberBytes)
+	case len(m.Name) > t.MaxNameBytes():
+		return fmt.Sprintf("the member is longer than %d bytes", t.MaxNameBytes())
 	case t == record.TypeSortedSet && !isScore:
 		return fmt.Sprintf("the score %.80q is not a number", value)
 	case t == record.TypeSet && value != "":

@@ -45,10 +45,20 @@ func TypeNamed(name string) (_ Type, ok bool) {
 }
 
 const (
-	// MaxMemberBytes bounds the name of a field or member.
+	// MaxMemberBytes bounds the name of a field or member, but see Type.MaxNameBytes.
 	MaxMemberBytes = 4096
-	maxRowKeyBytes = len(notePrefix) + 4 + MaxKeyBytes + MaxMemberBytes
+	maxRowKeyBytes = len(notePrefix) + 4 + MaxKeyBytes + MaxValueBytes
+	// MaxVersionBytes bounds a MemberVersion.
+	MaxVersionBytes = 2*MaxValueBytes + 1<<10
 )
+
+// MaxNameBytes bounds the members of a type. A sorted set's may be as long as a list's items, since job queues keep their retries there.
+func (t Type) MaxNameBytes() int {
+	if t == TypeSortedSet {
+		return MaxValueBytes
+	}
+	return MaxMemberBytes
+}
 
 // AppendRowKey appends the key of a member's row.
 func AppendRowKey[T []byte | string](b []byte, t Type, key []byte, member T) []byte {

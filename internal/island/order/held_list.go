@@ -13,7 +13,7 @@ const heldPageBytes, heldPageRows = 256 << 10, 2048
 
 // list gives a page of a key's held members from a place on, and then those of its takings. See collection.HeldMember.
 func (e *holdEdit) list(from string) *collection.Found {
-	found, room, rows := new(collection.Found), min(heldPageBytes, MaxToldBytes-e.told-2*record.MaxMemberBytes), heldPageRows
+	found, room, rows := new(collection.Found), min(heldPageBytes, MaxToldBytes-e.told-2*record.MaxValueBytes), heldPageRows
 	fits := func(place string, members ...collection.Member) bool {
 		if room, rows = room-(&collection.Found{Members: members}).Size(), rows-1; room < 0 || rows < 0 {
 			found.Next = []byte(place)

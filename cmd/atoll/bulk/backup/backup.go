@@ -47,7 +47,7 @@ const (
 	kindConflict = 'c'
 	kindLag      = 'l'
 
-	maxRecordBytes = 1 << 17
+	maxRecordBytes = 1 << 18 // a conflict's version may spell out a member of 64 KiB
 	bufferBytes    = 1 << 16
 )
 

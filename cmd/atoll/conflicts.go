@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -85,12 +86,13 @@ func newConflictListCommand(use, short string) *cobra.Command {
 			if found = true; *asJSON {
 				return printLosersJSON(cmd, h)
 			}
-			text := console.Text(h.Key) + " = " + describeValue(h.Type, h.Value, h.Exists)
+			var text strings.Builder
+			text.WriteString(console.Text(h.Key) + " = " + describeValue(h.Type, h.Value, h.Exists))
 			for _, loser := range h.Conflicts {
-				text += fmt.Sprintf("\n  lost: %s\n    written on %s at %s\n    version %s",
+				fmt.Fprintf(&text, "\n  lost: %s\n    written on %s at %s\n    version %s",
 					describeLoser(loser), loser.Node, loser.Time.Format(time.RFC3339), loser.Version)
 			}
-			return printLine(cmd, "%s", text)
+			return printLine(cmd, "%s", text.String())
 		})
 		switch {
 		case err != nil || *asJSON:

@@ -274,3 +274,14 @@ func TestAPutWhoseConnectionWasLostRunsInNoOtherIsland(t *testing.T) {
 		b.awaitValues(string(stockKey), "13")
 	})
 }
+
+func TestATruckThatIsAloneTakesAFileIn(t *testing.T) {
+	onSeeds(t, yardAndTruck, idle(), func(b bench) {
+		b.driveOff()
+		b.set("truck-0", "near", "1")
+		b.set("yard-0", "far", "2")
+		b.bringIn("truck-0", b.fileOf("yard-0"))
+		b.expectAt("truck", "far", "2")
+		b.Mend()
+	})
+}

@@ -61,3 +61,13 @@ func TestWarnings(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatWorksAloneWarnsOfTheSplit(t *testing.T) {
+	s := &Status{Members: 1, Host: "a", Serving: true, Nodes: []Node{{ID: "a", Site: "truck", Reachable: true}, {ID: "b", Site: "truck"}, {ID: "c", Site: "camp"}}}
+	s.Sites = SitesOf(s.Nodes)
+	for _, code := range []string{"sites_unreachable", "nodes_unreachable"} {
+		if !slices.ContainsFunc(WarningsOf(s), func(w Warning) bool { return w.Code == code }) {
+			t.Errorf("no %s among %+v", code, WarningsOf(s))
+		}
+	}
+}

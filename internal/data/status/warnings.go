@@ -40,7 +40,7 @@ type rule struct {
 var rules = []rule{
 	{"alone", Critical, "Check this machine's network, and that another node is running with the same secret. Two nodes are enough to serve.",
 		func(s *Status) string {
-			return when(s.Members == 1 && s.Host == "", "This node is alone, so it refuses reads and writes.")
+			return when(s.alone(), "This node is alone, so it refuses reads and writes.")
 		}},
 	{"unshared_writes", Degraded, "Bring it within reach of another node, or carry its writes out in a file. Until then, keep its folder.",
 		func(s *Status) string {
@@ -79,7 +79,7 @@ var rules = []rule{
 		}},
 	{"sites_unreachable", Degraded, "Check the links and power there. Each side keeps working, and they merge when a link returns.",
 		func(s *Status) string {
-			return naming("Cut off from here: ", s.Sites, func(site Site) string { return when(site.Reachable == 0 && s.Members > 1, site.Name) })
+			return naming("Cut off from here: ", s.Sites, func(site Site) string { return when(site.Reachable == 0 && !s.alone(), site.Name) })
 		}},
 	{"left_behind", Degraded, "Reads here give those old values until the link returns. Check anything that matters by another way, and give that link more room or fewer writes.",
 		func(s *Status) string {
@@ -96,7 +96,7 @@ var rules = []rule{
 		func(s *Status) string {
 			inTouch := map[string]bool{}
 			for _, site := range s.Sites {
-				inTouch[site.Name] = site.Reachable > 0 && s.Members > 1
+				inTouch[site.Name] = site.Reachable > 0 && !s.alone()
 			}
 			return naming("Unreachable nodes: ", s.Nodes, func(n Node) string { return when(!n.Reachable && inTouch[n.Site], n.ID) })
 		}},
@@ -162,6 +162,9 @@ var rules = []rule{
 			return when(s.Host != "" && !s.Partial && s.Unmirrored && s.Members > 1, "The host and its standby do not yet both have all that this node and the host hold.")
 		}},
 }
+
+// alone is false for a solo node that is its own host: that is one side of a split.
+func (s *Status) alone() bool { return s.Members == 1 && s.Host == "" }
 
 // WarningsOf judges a status whose other fields are filled in.
 func WarningsOf(s *Status) []Warning {

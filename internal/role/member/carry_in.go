@@ -109,7 +109,7 @@ func (c *carryIn) join(now time.Duration) error {
 	return nil
 }
 
-// spread waits for the host and its standby, and for the other keepers until no read may miss the records anyway.
+// spread waits for the host and any standby, and for the other keepers until no read may miss the records anyway.
 func (c *carryIn) spread(now time.Duration) error {
 	n, records := c.n, c.file.Manifest.Records
 	patience := fresh.Grace(n.route.radius) // word that a keeper lacks them may be on its way
@@ -122,7 +122,7 @@ func (c *carryIn) spread(now time.Duration) error {
 		n.Survey(now, func() {})
 		c.Done, c.Total = n.mergePercent(now), 100
 	}
-	if now-c.since >= patience && n.barrier.Mirrored(records) {
+	if now-c.since >= patience && (n.barrier.Mirrored(records) || n.barrier.Following().Solo()) {
 		n.env.Log.Info("merged a carried file", "from", c.Node, "records", c.News)
 		c.enter(now, carry.Done)
 	}

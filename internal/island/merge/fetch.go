@@ -16,8 +16,9 @@ const (
 	retryAfter = 100 * time.Millisecond
 	// applyWithin is how long a whole parcel waits for the batches that it builds on.
 	applyWithin = 3 * time.Second
-	// unfitAfter paces requests for a parcel that had no room. Deletes may shrink it, but each costs its builder an export.
-	unfitAfter = 5 * time.Second
+	// These pace requests for a parcel that had no room. Deletes may shrink it, but each costs its builder an export.
+	unfitAfter, mostUnfitAfter = 5 * time.Second, 15 * time.Second
+	unfitBytesPerSecond        = 16 << 20
 	// stallAfter is longer than building a parcel, or sending a chunk, should take.
 	stallAfter = 10 * time.Second
 )
@@ -33,7 +34,7 @@ type fetch struct {
 	own       bool    // the parcel is for this node's copy
 	ended     bool
 	cancelled bool
-	unfit     bool // the peer's parcel is larger than its want allows
+	unfit     int64 // the bytes of the peer's parcel, if that is more than its want allows
 	heardAt   time.Duration
 	retryAt   time.Duration
 }
@@ -171,7 +172,8 @@ func (m *Merger) onParcel(now time.Duration, f *fetch, r *wire.Reader) error {
 	if err := r.Done(); err != nil {
 		return err
 	}
-	if f.unfit = f.most > 0 && p.bytes > f.most; f.unfit { // no chunk follows
+	if f.most > 0 && p.bytes > f.most { // no chunk follows
+		f.unfit = p.bytes
 		m.Replica.Fits(now, p.bytes, 0)
 		return nil
 	}
@@ -204,8 +206,8 @@ func (f *fetch) onChunk(chunk []byte) {
 
 func (m *Merger) endFetch(now time.Duration, f *fetch) {
 	f.ended, f.retryAt = true, now
-	if f.unfit {
-		f.retryAt += unfitAfter
+	if f.unfit > 0 {
+		f.retryAt += min(unfitAfter+time.Duration(f.unfit/unfitBytesPerSecond)*time.Second, mostUnfitAfter)
 	} else if f.parcel == nil || !f.parcel.whole() || len(f.parcel.Gives) == 0 {
 		f.retryAt += retryAfter
 	}

@@ -36,7 +36,9 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 	s.HeldOff = n.mesh.HeldOff(now)
 	s.Uncorrected = n.whyUncorrected()
 	host, _ := n.surveyor.Report(now, own.Host) // its store may be larger than this node's, and it decides
-	s.MergeWaits, s.StoreRoom = n.room.mergeWaits, n.room.gauge.Left(n.replica.Store().Footprint())
+	if s.StoreRoom = n.room.gauge.Left(n.replica.Store().Footprint()); !n.room.outgrown { // or else it asks for no merge
+		s.MergeWaits = n.room.mergeWaits
+	}
 	s.StoreFull, s.WriteTime = cmp.Or(host.StoreFull, n.room.refusal), n.describeWriteTime(now)
 	s.Outgrown = n.room.outgrown && !n.whole() && n.keeping.policy.Willing() && !n.room.gauge.Relieved()
 	s.DeadPaths, s.ThinPaths = n.view.BadPaths()

@@ -42,10 +42,11 @@ func (m *Merger) awaitsRoom(now time.Duration, p *parcel) bool {
 	if !m.Replica.FillsGaps() {
 		return false
 	}
-	if p.weighing == nil && m.Replica.MayOutgrow(p.Parcel) {
-		if m.Replica.HasParcels() {
-			return true
-		}
+	switch {
+	case !m.Replica.MayOutgrow(p.Parcel):
+	case m.Replica.HasParcels(): // their growth does not show yet
+		return true
+	case p.weighing == nil:
 		p.weighing = m.beginWeighing(p.Parcel)
 	}
 	if w := p.weighing; w != nil && !w.Done() {

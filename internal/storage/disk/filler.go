@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"io"
+	"slices"
 )
 
 // A log's last frame may be bad because a power cut tore it, so that it was never confirmed, or because it
@@ -38,6 +39,16 @@ func fill(file File, from, to int64) error {
 func padding(frameBytes int64) int64 {
 	least := int64(len(Filler))
 	return least + -(frameBytes+least)&(pieceBytes-1)
+}
+
+// looksTorn reports whether a whole frame has a piece that ends in filler. Damage to it would pass for a tear, so its seal must be synced too.
+func looksTorn(frame []byte) bool {
+	for piece := range slices.Chunk(frame, pieceBytes) {
+		if bytes.HasSuffix(piece, []byte(Filler)) {
+			return true
+		}
+	}
+	return false
 }
 
 // torn reports whether a piece of the bad frame at an offset was never written.

@@ -139,6 +139,20 @@ func TestZerosInAValueDoNotMakeDamagePassForATear(t *testing.T) {
 	}
 }
 
+func TestFillerInAValueDoesNotMakeDamagePassForATear(t *testing.T) {
+	for shift := range len(disk.Filler) {
+		fs := memfs.New(1)
+		w, err := folderOn(fs).CreateLog(1)
+		must(t, err)
+		must(t, w.Append([]disk.Entry{{Data: bytes.Repeat([]byte(disk.Filler), sectorBytes/3)[shift:]}}))
+		last := int(w.Synced()) - 1
+		err = folderOn(fillSectors(fs.Synced(), last-sectorBytes, last, 0xa5)).ReadLog(1, func(disk.Entry) error { return nil })
+		if !errors.Is(err, disk.ErrDamaged) {
+			t.Errorf("shifted by %d, it gives %v", shift, err)
+		}
+	}
+}
+
 // The frames end at every place in a piece. A false alarm on every keeper would leave a mesh with no whole copy.
 func TestNoTearFromAnyByteOnIsReported(t *testing.T) {
 	for size := 100; size < 164; size++ {

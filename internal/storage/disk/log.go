@@ -153,7 +153,7 @@ func (w *LogWriter) append(entries []Entry) error {
 	if err := writeAt(w.file, w.frame, w.end); err != nil {
 		return err
 	}
-	sealFirst := w.room.bare
+	sealFirst := w.room.bare || looksTorn(w.frame)
 	w.room.choose(len(w.frame), w.Unhurried)
 	if err := w.guards.cover(w.frame, w.end, w.room.bare); err != nil {
 		return err

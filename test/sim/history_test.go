@@ -170,3 +170,30 @@ func TestAShortAgeOnSomeNodesRemovesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeeperWhoseHistoryIsPastMendingFetchesAnotherCopyAsItRuns(t *testing.T) {
+	t.Parallel()
+	for _, id := range []string{"a-0", "a-2"} {
+		unjudged(t, fastTrio, idle(), func(b bench) {
+			const replaced = 20
+			for i := range replaced + 1 {
+				b.save("a-1", record.ReplaceOp([]byte("k"), noisyPhoto(i).Value))
+			}
+			b.Run(10 * time.Second)
+			m := b.Machine(id)
+			for _, name := range m.files("history") {
+				for at := uint64(1000); at < uint64(len(m.Disk.Bytes(name))); at += 4096 {
+					_ = m.Disk.FlipBit(name, 8*at)
+				}
+			}
+			if m.Node.Store().Inspect([]byte("k")).Err == nil {
+				b.t.Fatal("its history can be read")
+			}
+			b.Run(time.Second)
+			b.awaitBySeconds("every node has the whole history", func(m *Machine) bool {
+				return m.Node != nil && m.Node.Store() != nil && len(m.Node.Store().Inspect([]byte("k")).Conflicts) == replaced
+			})
+			b.set(id, "k", "later")
+		})
+	}
+}

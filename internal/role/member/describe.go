@@ -35,7 +35,7 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 	s.Level = n.describeLevel()
 	s.HeldOff = n.mesh.HeldOff(now)
 	s.Uncorrected = n.whyUncorrected()
-	host, _ := n.surveyor.Report(now, own.Host) // its store may be larger than this node's, and it decides
+	host, _ := n.surveyor.Report(now, own.Host)                                           // its store may be larger than this node's, and it decides
 	if s.StoreRoom = n.room.gauge.Left(n.replica.Store().Footprint()); !n.room.outgrown { // or else it asks for no merge
 		s.MergeWaits = n.room.mergeWaits
 	}

@@ -322,7 +322,12 @@ func (n *Node) Dial(now time.Duration, addr netip.AddrPort) {
 }
 
 // Err is not nil once the node must exit.
-func (n *Node) Err() error { return cmp.Or(n.err, n.mesh.Err(), n.replica.Err()) }
+func (n *Node) Err() error {
+	if err := cmp.Or(n.err, n.mesh.Err()); err != nil || n.renewsCopy() {
+		return err
+	}
+	return n.replica.Err()
+}
 
 // applied runs for each batch once it is durable here and in the store.
 func (n *Node) applied(now time.Duration, b record.Batch) {

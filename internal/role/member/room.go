@@ -35,6 +35,9 @@ func (n *Node) weigh() int64 {
 	return size
 }
 
+// renewsCopy reports whether a copy with a rotten history is to be given up, as an outgrown one is, and fetched again from two that are whole.
+func (n *Node) renewsCopy() bool { return n.replica.Rotten() && n.room.gauge.Relieved() }
+
 // Tight reports that the host may be refusing writes for lack of room. Any goroutine may call it.
 func (n *Node) Tight() bool { return n.room.tight.Load() }
 
@@ -46,6 +49,7 @@ func (n *Node) stepRoom() {
 	if own.Outgrown && !r.outgrown {
 		n.env.Log.Warn("the store is too large for this node's memory or disk, so it will keep no copy", "memory_room_mib", own.Memory>>20)
 	}
+	own.Outgrown = own.Outgrown || n.renewsCopy()
 	r.outgrown, n.keeping.policy.Outgrown = own.Outgrown, own.Outgrown
 	n.mesh.AnnounceRoom(n.steppedAt, own)
 	n.merger.Room = own.Memory

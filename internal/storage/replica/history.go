@@ -142,6 +142,9 @@ func (r *Replica) watchHistory() {
 	})
 }
 
+// Rotten reports whether the history file is past mending, and Drop would end that.
+func (r *Replica) Rotten() bool { return r.files.ledger.rotten && !r.loss.found }
+
 // Err is ErrRotten once the history file is past mending and the meta file says
 // so. Nothing wrong is served or exported meanwhile, but only Open or Drop mends it.
 func (r *Replica) Err() error {

@@ -38,6 +38,9 @@ func (g *Gauge) diskBudget(size int64) replica.Budget {
 	b := replica.Budget{Parts: next.parts, Compress: g.tight(size), Cramped: d.Free < next.need(), MayRewrite: g.ownsDisk(),
 		Free: d.Free - reserve(d)/4, Reserve: reserve(d) / 2, Trim: max(1, d.Free-next.need()-margin(d)/2), Parcel: g.parcelRoom(size)}
 	switch {
+	case b.Cramped && g.crowdedOut(size):
+		b.Soon, b.Most = math.MaxInt64, math.MaxInt64
+		return b
 	case b.Cramped: // it is measured first, so to start one costs no room
 		b.Soon, b.Most = max(reserve(d)/4, grain), math.MaxInt64
 		return b
@@ -115,6 +118,12 @@ func (g *Gauge) RoomToSpool(size int64) bool { return !g.smallDisk(size + g.larg
 
 // ownsDisk reports whether most of the disk is the folder's to use. On any other, room that a rewrite frees may go to another program.
 func (g *Gauge) ownsDisk() bool { return g.disk.Usable()+g.disk.History > g.disk.Total/2 }
+
+// crowdedOut reports whether other programs have left no room for a checkpoint. None is hurried then, since its new log
+// could fail while the old one still has room set aside.
+func (g *Gauge) crowdedOut(size int64) bool {
+	return !g.ownsDisk() && g.disk.Free < max(g.nextCheckpoint(size)-g.files.InParts, grain)
+}
 
 // slack is the room that a checkpoint in parts, of this size, leaves for logs and for its successor's growth.
 func (g *Gauge) slack(checkpoint int64) int64 {

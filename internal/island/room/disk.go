@@ -74,6 +74,8 @@ func (g *Gauge) WantsCheckpoint(size int64) bool {
 	guessed, left := g.nextCheckpoint(size)-g.lastCheckpoint(), g.own.Disk-(size-g.Notes)
 	switch {
 	case d.Total == 0:
+	case g.crowdedOut(size):
+		return false
 	case guessed > max(left, size/16, grain), g.shrunk(size) && left < size/16, g.own.Disk < 0 && f.Saved == 0:
 		return true
 	case f.Unfit > 0 && f.UnfitMemory <= g.spareMemory(size) && g.checkpointHelps(size) && (f.Unfit <= g.parcelRoom(size).AfterCheckpoint || g.shrunk(size) || d.Logs > d.Checkpoint/8):

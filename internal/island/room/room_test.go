@@ -151,7 +151,7 @@ func TestNoCheckpointIsTriedOnADiskThatAnotherProgramHasFilled(t *testing.T) {
 	var g Gauge
 	g.Measured(Machine{Disk: disk.Space{Total: 100 * mib, Free: mib, Checkpoint: 10 * mib, Logs: 5 * mib}})
 	g.Wrote(replica.Files{Checkpoint: 10 * mib, Logs: 5 * mib}, 10*mib)
-	if b := g.Budget(10 * mib); !b.Cramped || b.MayRewrite || b.Most != math.MaxInt64 {
+	if b := g.Budget(10 * mib); !b.Cramped || b.MayRewrite || b.Soon != math.MaxInt64 || g.WantsCheckpoint(10*mib) {
 		t.Errorf("the budget is %+v", b)
 	}
 }

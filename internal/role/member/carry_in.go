@@ -91,6 +91,11 @@ func (c *carryIn) add(now time.Duration) error {
 	if now-c.since < fresh.Grace(n.route.radius) || !c.usersSaved {
 		return nil
 	}
+	if bytes := c.file.Parcel.Bytes(); bytes > n.replica.LargestParcel() {
+		return fmt.Errorf("the file brings %d MiB, and this node has room for %d MiB; delete keys, or give it more", bytes>>20+1, max(n.replica.LargestParcel(), 0)>>20)
+	} else if !n.replica.Fits(now, bytes, 0) { // it will after a checkpoint
+		return nil
+	}
 	if c.advance = c.join; !n.replica.AddParcel(now, c.file.Parcel) {
 		return errCarryDropped
 	}

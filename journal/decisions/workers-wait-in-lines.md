@@ -40,7 +40,19 @@ Thirty workers on three nodes drained 20,000 jobs of 100 bytes with `BLPOP`, on 
 
 The noise is larger than the differences.
 
+## Under faults
+
+Twelve Go workers at a far site took from two queues for 45 s, with deadlines of 20 to 1,520 ms. In two runs their nodes and the host were killed, and the link failed one way.
+
+| Round trip | Faults | Jobs | Missing, doubled or listed | Calls that ended `ErrUncertain` |
+|---|---|---|---|---|
+| 100 ms | No | 189 | 0 | 0 |
+| 400 ms | No | 87 | 0 | 221 |
+| 100 ms | Yes | 219 | 0 | 104 |
+| 100 ms | Yes | 215 | 0 | 125 |
+
 ## Left
 
+- If the host is over 0.3 s away, a call whose context ends during a try gets `ErrUncertain`, with no fault.
 - An idle Go worker still costs the host a look every 0.75 s.
 - A turn of `BLMOVE` that is in doubt holds up its call, as before, since its item is in a list.

@@ -158,7 +158,11 @@ func (h *Head) fateOfOldWrite(a *Sibling) fate {
 	if birth.max(rank{stamp: l.pinned}).compare(h.rivalTop(l.kind)) > 0 && !h.before.beatsAll(l) {
 		placed.Stamp = math.MaxInt64
 	}
-	if f := h.fateIn(l, birth, &placed); f != dormant || !h.before.lapsed.Has(a.oldDot()) {
+	own := placed.rank()
+	if l.kind == TypeHash {
+		own = h.rankOf(l, birth, &placed)
+	}
+	if f := h.fateIn(l, birth, own, &placed); f != dormant || !h.before.lapsed.Has(a.oldDot()) {
 		return f
 	}
 	return overrun

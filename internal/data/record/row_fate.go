@@ -35,11 +35,15 @@ func (h *Head) placeOf(a *Sibling) (*headLife, rank) {
 }
 
 // rankOf is that of a cell against other types. A hash is of no use in part, so its cells go by the birth of their life.
+// No other cell ranks below its birth either, though a fast clock or a floor can have stamped that later. So a head can tell which lives may have losers.
 func (h *Head) rankOf(l *headLife, birth rank, a *Sibling) rank {
-	if l.kind == TypeHash {
+	switch {
+	case l.kind == TypeHash:
 		return h.pinnedRank(l.kind, birth, a.in.pinned)
+	case a.isOld():
+		return a.rank()
 	}
-	return a.rank()
+	return a.rank().max(birth)
 }
 
 func (r *removal) takes(a *Sibling, birth, own rank) bool {
@@ -78,12 +82,11 @@ func (h *Head) fateOfWhole(a *Sibling) fate {
 	if l == nil {
 		return dropped
 	}
-	return h.fateIn(l, birth, a)
+	return h.fateIn(l, birth, h.rankOf(l, birth, a), a)
 }
 
-// fateIn is that of a cell of a life.
-func (h *Head) fateIn(l *headLife, birth rank, a *Sibling) fate {
-	own := h.rankOf(l, birth, a)
+// fateIn is that of a cell of a life, whose rank is own.
+func (h *Head) fateIn(l *headLife, birth, own rank, a *Sibling) fate {
 	for i := range h.removals {
 		if h.removals[i].takes(a, birth, own) {
 			return removed

@@ -2,6 +2,7 @@ package fresh
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"atoll/internal/data/wire"
@@ -14,7 +15,13 @@ type reminder struct {
 	node string
 	boot uint64
 	lastEpoch
+	// hasty says that it left too soon to say, and perhaps was never in the epoch. It has then shown nothing unsaved,
+	// since a node first has its bad disk in the view for long.
+	hasty bool
 }
+
+// hastyMark comes before the node in the encoding of such a reminder.
+const hastyMark = "\x01"
 
 // maxEpochs keeps adverts small. Further reminders name only their node, which then excuses nothing without an alibi.
 const maxEpochs = 8
@@ -26,13 +33,19 @@ const remindAfter = MaxAge / 2
 func anyOf(site string) string { return "\x00" + site }
 
 func (m reminder) append(b []byte) []byte {
+	if m.hasty {
+		m.node = hastyMark + m.node
+	}
 	return m.lastEpoch.append(wire.AppendFixed(wire.AppendBytes(b, m.node), m.boot))
 }
 
-func readReminder(r *wire.Reader) reminder { return reminder{r.Text(), r.Fixed(), readLastEpoch(r)} }
+func readReminder(r *wire.Reader) reminder {
+	node, hasty := strings.CutPrefix(r.Text(), hastyMark)
+	return reminder{node, r.Fixed(), readLastEpoch(r), hasty}
+}
 
 func (m reminder) equal(other reminder) bool {
-	return m.node == other.node && m.boot == other.boot && slices.Equal(m.records, other.records)
+	return m.node == other.node && m.boot == other.boot && m.hasty == other.hasty && slices.Equal(m.records, other.records)
 }
 
 // reviewReminders takes a changed view, once its accounts have been read.
@@ -51,7 +64,7 @@ func (b *Barrier) reviewReminders(now time.Duration, last, v *view.View) {
 			if ofLastRun || m.node == anyOf(v.Self.Site) {
 				b.heed(m.lastEpoch)
 			}
-			if ofLastRun {
+			if ofLastRun && !m.hasty {
 				b.reminded = append(b.reminded, []string{m.host, m.standby})
 			}
 		}
@@ -90,7 +103,7 @@ func (b *Barrier) leftUnsaved(now time.Duration, last, v *view.View) (unsaved []
 		if a := b.absent.byNode[was.ID]; was.MayNotSave() {
 			unsaved = append(unsaved, reminder{node: was.ID, boot: was.Boot})
 		} else if dueAt := b.followedAt + MaxAge; a.leftAt < dueAt && now >= dueAt && a.backAt > max(b.followedAt, now-MaxAge) {
-			hasty = append(hasty, reminder{node: was.ID, boot: was.Boot})
+			hasty = append(hasty, reminder{node: was.ID, boot: was.Boot, hasty: true})
 			if site := (reminder{node: anyOf(was.Site)}); !slices.ContainsFunc(sites, site.equal) {
 				sites = append(sites, site)
 			}
@@ -109,7 +122,7 @@ func (b *Barrier) keepReminder(v *view.View, m reminder) {
 	if len(b.reminders) >= maxEpochs {
 		m.lastEpoch = lastEpoch{}
 	}
-	i := slices.IndexFunc(b.reminders, func(old reminder) bool { return old.node == m.node && old.unknown() })
+	i := slices.IndexFunc(b.reminders, func(old reminder) bool { return old.node == m.node && old.unknown() && old.hasty == m.hasty })
 	if i < 0 {
 		b.reminders = append(b.reminders, m)
 	} else if b.reminders[i].boot != m.boot { // one serves for all of a node's runs
@@ -148,5 +161,5 @@ func (b *Barrier) dueReminders(now time.Duration) []reminder {
 }
 
 func (m reminder) toldBy(other reminder) bool {
-	return m.node == other.node && (m.boot == other.boot || other.boot == 0) && m.within(other.lastEpoch)
+	return m.node == other.node && (m.boot == other.boot || other.boot == 0) && (m.hasty || !other.hasty) && m.within(other.lastEpoch)
 }

@@ -70,6 +70,9 @@ func (ps pins) cover(by signer) bool {
 // beats reports whether a value that a write has set, or a collection that it has made, loses whatever its rank.
 func (p *pin) beats(by signer) bool { return by.stamp < p.values && p.covers(by) }
 
+// voids is beats for the pin of a head. A change of deadline leaves a SET its value.
+func (p *pin) voids(by signer) bool { return p.kind != afterRetime && p.beats(by) }
+
 // overrule is a timer as it counts beside ps. changedAt is the stamp of the last change to its life's deadline.
 func (ps pins) overrule(t timer, changedAt int64) timer {
 	for _, p := range ps {

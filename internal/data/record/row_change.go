@@ -64,7 +64,7 @@ func (h *Head) TakesEnded(earlier *Head) bool {
 // revives reports whether h may show cells of a birth that an earlier head has hidden.
 func (h *Head) revives(earlier *Head, l *headLife, birth rank) bool {
 	was := earlier.lifeOf(birth.dot)
-	return earlier.past.Has(birth.dot) && (was == nil || !was.mayShow || earlier.beats(was, birth) && !h.beats(l, birth)) ||
+	return earlier.past.Has(birth.dot) && (was == nil || !was.mayShow || earlier.beats(was, birth) && !h.beats(l, birth) || h.voidsAnew(earlier, birth.dot)) ||
 		l.adoptsAnew(earlier, was)
 }
 
@@ -89,7 +89,7 @@ func (h *Head) terms(l *headLife, birth rank) (d Digest) {
 	}
 	for i := range h.removals {
 		if r := &h.removals[i]; r.lives.Has(birth.dot) {
-			d = d.With(uint64(r.dot.Origin)).With(r.dot.Seq).With(flag(h.pins.cover(r.by), 1)).With(uint64(r.again))
+			d = d.With(uint64(r.dot.Origin)).With(r.dot.Seq).With(flag(h.pins.cover(r.by), 1) | flag(h.isVoid(r), 2)).With(uint64(r.again))
 		}
 	}
 	return d

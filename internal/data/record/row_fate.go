@@ -15,6 +15,7 @@ const (
 	dormant             // its life has ended, and a renewal may bring it back
 	overrun             // the same, but it is a conflict meanwhile
 	onHold              // it waits for a receipt or a release, and is no conflict meanwhile. Only fateInRow gives this
+	setOver             // by a SET that had it, and that a pin may yet void. Only fateInRow gives this
 	beaten              // for good, by another type or a hash's DEL. It is a conflict
 	removed             // for good, by a DEL that had it
 	dropped             // with its life
@@ -46,8 +47,8 @@ func (h *Head) rankOf(l *headLife, birth rank, a *Sibling) rank {
 	return a.rank().max(birth)
 }
 
-func (r *removal) takes(a *Sibling, birth, own rank) bool {
-	return r.lives.Has(birth.dot) && r.held.Has(a.Dot) && own.compare(r.under) >= 0
+func (h *Head) takes(r *removal, a *Sibling, birth, own rank) bool {
+	return r.lives.Has(birth.dot) && r.held.Has(a.Dot) && own.compare(r.under) >= 0 && !h.isVoid(r)
 }
 
 // A bare cell can neither show nor be listed, so it waits for its value.
@@ -58,11 +59,13 @@ func (h *Head) fateOf(a *Sibling) fate {
 	return dormant
 }
 
-// fateInRow is fateOf, with regard to the row's holds.
+// fateInRow is fateOf, with regard to what must stay in the row.
 func (h *Head) fateInRow(row State, a *Sibling) fate {
 	f := h.fateOf(a)
 	if (f == rival || f == beaten) && row.isHeld(a) {
 		return onHold
+	} else if f == removed && h.mayGiveBack(a) {
+		return setOver
 	}
 	return f
 }
@@ -88,7 +91,7 @@ func (h *Head) fateOfWhole(a *Sibling) fate {
 // fateIn is that of a cell of a life, whose rank is own.
 func (h *Head) fateIn(l *headLife, birth, own rank, a *Sibling) fate {
 	for i := range h.removals {
-		if h.removals[i].takes(a, birth, own) {
+		if h.takes(&h.removals[i], a, birth, own) {
 			return removed
 		}
 	}
@@ -183,7 +186,7 @@ func (h *Head) Judge(t Type, row State, births []frontier.Dot) (v Judgement) {
 			v.Held = h.withBirth(v.Held, a)
 		case f.isDone():
 			v.Hides, v.Done = true, true
-		case f == dormant, f == overrun:
+		case f == dormant, f == overrun, f == setOver:
 			_, birth := h.placeOf(a)
 			if v.Hides, v.Waits = true, append(v.Waits, birth.dot); f == overrun {
 				v.Overrun = append(v.Overrun, birth.dot)
@@ -303,11 +306,11 @@ func lostUnder(t Type, row State, held frontier.Frontier, taken func(*Sibling) b
 // firstTakes reports whether a removal takes a cell, and knew of no other that does.
 func (h *Head) firstTakes(r *removal, a *Sibling) bool {
 	l, birth := h.placeOf(a)
-	if l == nil || !r.takes(a, birth, h.rankOf(l, birth, a)) {
+	if l == nil || !h.takes(r, a, birth, h.rankOf(l, birth, a)) {
 		return false
 	}
 	return !slices.ContainsFunc(h.removals, func(first removal) bool {
-		return first.dot != r.dot && (r.held.Has(first.dot) || r.lacked.Has(first.dot)) && first.takes(a, birth, h.rankOf(l, birth, a))
+		return first.dot != r.dot && (r.held.Has(first.dot) || r.lacked.Has(first.dot)) && h.takes(&first, a, birth, h.rankOf(l, birth, a))
 	})
 }
 

@@ -184,7 +184,7 @@ func (v *view) applyPins(headPins pins) {
 	}
 	for i := range v.cells {
 		c := &v.cells[i]
-		c.void = slices.ContainsFunc(headPins, func(p pin) bool { return p.kind != afterRetime && p.beats(c.signer()) })
+		c.void = slices.ContainsFunc(headPins, func(p pin) bool { return p.voids(c.signer()) })
 		for _, lesser := range v.cells[i+1:] {
 			c.void = c.void || lesser.base.compare(&c.base) < 0 && slices.ContainsFunc(lesser.Sibling.life.orNone().pins, c.losesTo)
 		}

@@ -105,17 +105,17 @@ func (t Token) Attempted(id []byte, floor int64) Token {
 	return t
 }
 
-// anyID stands for the IDs that a token from IFLOST cannot name, since it comes before their writes.
-var anyID = []byte("ÿany ID")
+// anything stands for the keys and IDs that a token from IFLOST cannot name, since it comes before their writes.
+var anything = []byte("ÿany ID")
 
-// AttemptedAny is Attempted for whatever IDs are sent under the token's Floor.
-func (t Token) AttemptedAny() Token { return t.Attempted(anyID, t.Floor) }
+// AttemptedAny puts in doubt whatever is sent under the token's Floor.
+func (t Token) AttemptedAny() Token { return t.Attempted(anything, t.Floor) }
 
-// OfAnyID is that floor, or 0.
-func (o Overwrites) OfAnyID() int64 { return o.Of(anyID) }
+// Lost is that floor, or 0.
+func (o Overwrites) Lost() int64 { return o.Of(anything) }
 
-// WithAnyID raises it.
-func (o Overwrites) WithAnyID(floor int64) Overwrites { return o.With(anyID, floor) }
+// WithLost raises it.
+func (o Overwrites) WithLost(floor int64) Overwrites { return o.With(anything, floor) }
 
 // Overwrote follows Doubt or Lost, if the writes may have replaced what some keys held.
 func (t Token) Overwrote(keys ...[]byte) Token {

@@ -18,13 +18,14 @@ func (s *sequencer) claim(st *step) {
 		return
 	}
 	st.op.Claiming, c.New, c.Full = c, c.New[:0], false
-	if st.op.Floor != 0 {
-		s.want(record.NewClaim{Claim: record.Claim{Node: st.writer, Floor: st.op.Floor}, Enough: st.op.Floor})
+	floor := s.turns.overwriteOf(st.op.Key) // a lost write needs no more than the claims of its session's moves
+	if floor != 0 {
+		s.want(record.NewClaim{Claim: record.Claim{Node: st.writer, Floor: floor}, Enough: floor})
 	}
 	for _, move := range turn.Left {
 		node := record.Writer(move.Key)
-		if st.op.Floor != 0 && move.Floor > st.op.Floor-turn.Life { // the token may have brought the doubt from there
-			s.want(record.NewClaim{Claim: record.Claim{Node: node, Floor: st.op.Floor}, Enough: st.op.Floor})
+		if floor != 0 && move.Floor > floor-turn.Life { // the token may have brought the doubt from there
+			s.want(record.NewClaim{Claim: record.Claim{Node: node, Floor: floor}, Enough: floor})
 		}
 		if turn.Session == 0 {
 			continue
@@ -63,9 +64,10 @@ func (s *sequencer) doubt(op *record.Op) {
 	if op.Floor, op.ValueFloor, op.Doubts = s.turns.overwriteOf(op.Key), 0, nil; len(turn.Overwrites) == 0 {
 		return
 	}
-	isRow := record.IsRow(op.Key)
+	isRow, lost := record.IsRow(op.Key), s.lostFloor()
+	op.Floor = max(op.Floor, lost)
 	if op.Floor != 0 && op.Kind == record.Expire || op.Kind == record.Incr && !isRow || op.Merging.Pins() {
-		op.ValueFloor = turn.Overwrites.OfValue(record.Owner(op.Key))
+		op.ValueFloor = max(turn.Overwrites.OfValue(record.Owner(op.Key)), lost)
 	}
 	floor := max(op.Floor, op.ValueFloor)
 	if floor == 0 || isRow && !op.Merging.Pins() {
@@ -78,6 +80,16 @@ func (s *sequencer) doubt(op *record.Op) {
 		op.Doubts = append(op.Doubts, record.Claim{Author: s.author(node), Node: node, Floor: floor})
 	}
 	op.Doubts = slices.DeleteFunc(op.Doubts, func(c record.Claim) bool { return !s.Roll.MayTurnUp(c.Node, c.Floor) })
+}
+
+// lostFloor is above the writes that the session has sent on a lost connection, while they may turn up, and else 0. They may be to any key.
+func (s *sequencer) lostFloor() int64 {
+	floor := s.turns.turn.Overwrites.Lost()
+	mayTurnUp := func(node record.Writer) bool { return s.Roll.MayTurnUp(node, floor) }
+	if floor == 0 || !mayTurnUp(s.turns.node) && !s.hasLeft(mayTurnUp) {
+		return 0
+	}
+	return floor
 }
 
 // author is that of the session's writes through a node.

@@ -2,6 +2,7 @@ package order_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
 	"atoll/internal/data/record"
@@ -11,6 +12,8 @@ import (
 // The session counts 4.5 s after its write in doubt. Another app writes in the island that has that.
 func TestAnUncertainValueEndsNoLaterCount(t *testing.T) {
 	const never, otherAt, laterAt = "EVAL return(1) 1 k", secondAt + 2500, secondAt + 4500
+	doubts := map[string]doubt{"lost connection": byIfLost}
+	maps.Copy(doubts, withFloors)
 	for _, c := range []struct{ start, first, other, want string }{
 		{"", "SET k 0 EX 2", never, "map[k:5]"},
 		{"", "SET k 0 EX 4", "INCR k", "map[k:5]"},
@@ -33,7 +36,7 @@ func TestAnUncertainValueEndsNoLaterCount(t *testing.T) {
 		{"", never, "INCR k", "map[k:6]"},
 		{"", never, "HSET k a 1", `map[k hash "a":"1" 1]`},
 	} {
-		for how, doubt := range withFloors {
+		for how, doubt := range doubts {
 			for _, endsFirst := range []bool{false, true} {
 				t.Run(fmt.Sprint(c, how, endsFirst), func(t *testing.T) {
 					p, first, second := newPairs(t, c.start), opsOf(t, c.first), opsOf(t, "INCRBY k 5")

@@ -159,9 +159,7 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 		if len(token.Left) > 0 { // and else its node has all their floors
 			turn.Overwrites = turn.Overwrites.WithUnnamed(token.Overwrites.Unnamed())
 		}
-		if op.Kind == record.Supply {
-			turn.Overwrites = turn.Overwrites.WithAnyID(token.Overwrites.OfAnyID())
-		} else if mayRetime(op) {
+		if turn.Overwrites = turn.Overwrites.WithLost(token.Overwrites.Lost()); mayRetime(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.ValueFloor(op.Key))
 		} else if mayPin(op) {
 			turn.Overwrites = turn.Overwrites.WithValue(op.Key, token.Overwrites.OfValue(op.Key))

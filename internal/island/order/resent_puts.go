@@ -28,12 +28,8 @@ func (s *sequencer) doubtPut(key []byte, notes []record.Note) []record.Note {
 
 // hasLostIDs reports whether another island may have run IDs that the session's token cannot name, and that may still be resent.
 func (s *sequencer) hasLostIDs() bool {
-	turn := &s.turns.turn
-	floor := turn.Overwrites.OfAnyID()
-	if floor == 0 || s.stamp > floor+record.KeepTime.Milliseconds() {
-		return false
-	}
-	return s.Roll.MayTurnUp(s.turns.node, floor) || s.hasLeft(func(node record.Writer) bool { return s.Roll.MayTurnUp(node, floor) })
+	floor := s.lostFloor()
+	return floor != 0 && s.stamp <= floor+record.KeepTime.Milliseconds()
 }
 
 // mayBeResent reports whether a put may be one of those.

@@ -43,3 +43,11 @@ func TestAGroupsReadAfterADoubtUndoesNoOtherAppsCommand(t *testing.T) {
 		}
 	}
 }
+
+// This is an expected failure; see docs/known-issues.md. The consumer's row keeps no stamp of its delete, by which a new host could refuse the read.
+func TestOpenAHeldUpGroupReadBringsBackTheConsumerThatItsSessionDeleted(t *testing.T) {
+	got := newPairs(t, starts["stream"]).play("XREADGROUP GROUP g ann STREAMS k >", "XGROUP DELCONSUMER k g ann", anyDoubt(1)["earlier token"], changeOfHost)
+	if got[`k stream "of 1:g consumer ann"`] == "" {
+		t.Error("the delete holds, so this is no longer a known issue")
+	}
+}

@@ -2,8 +2,6 @@ package bulk
 
 import (
 	"context"
-	"errors"
-	"math"
 	"sync"
 
 	"atoll/client"
@@ -28,7 +26,7 @@ func (r *meshRoom) claim(one shape) (need int64) {
 	return need
 }
 
-// has reports whether a claim fits, with room for the batches that are on their way. It trusts a mesh that the user may not ask.
+// has reports whether a claim fits, with room for the batches that are on their way.
 func (r *meshRoom) has(ctx context.Context, c *client.Client, need int64) (bool, error) {
 	const onTheirWay = stages * mostWindow
 	r.mu.Lock()
@@ -37,12 +35,9 @@ func (r *meshRoom) has(ctx context.Context, c *client.Client, need int64) (bool,
 		return true, nil
 	}
 	s, err := status.FromReply(c.Do(ctx, "ATOLL.MESH"))
-	if errors.Is(err, client.ErrForbidden) {
-		r.left = math.MaxInt64
-	} else if err != nil {
+	if err != nil {
 		return false, err
-	} else {
-		r.left = s.StoreRoom - need
 	}
+	r.left = s.StoreRoom - need
 	return r.left >= onTheirWay, nil
 }

@@ -10,6 +10,6 @@
 
 **Cost.** Those reads are refused until the heal.
 
-**Left.** A collection that may have been emptied on this side reads as empty, while `EXISTS` gives 1. Only a transaction that just reads is refused there. Otherwise `LLEN` would fail for a whole split on each drained queue that a cut merge had touched.
+I first spared collections that may have been emptied on this side, for fear of refusing `LLEN` on each drained queue. That was needless: the pop that takes the last member in reach ends the key.
 
 **Test.** `TestACollectionDoesNotExistWithNoMemberAfterACutMerge`; the case `collection-exists-but-is-empty-after-a-cut-merge`.

@@ -178,5 +178,7 @@ func TestACollectionDoesNotExistWithNoMemberAfterACutMerge(t *testing.T) {
 		}
 		b.runs("a-1", "SADD crew bo")
 		b.wantMembers("a-1", allOf(record.TypeSet, "crew"), "bo")
+		b.runs("a-1", "SPOP crew")
+		b.wantMembers("a-1", allOf(record.TypeSet, "crew"), "")
 	})
 }

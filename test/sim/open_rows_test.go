@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
+	"atoll/internal/data/stream"
 	"atoll/internal/island/order"
 	"atoll/test/drill/scenario"
 )
@@ -53,5 +54,23 @@ func TestOpenACrashedKeeperThatIsItsSidesOnlyOneRefusesOldKeys(t *testing.T) {
 		b.servesOnly("b-2", "k", "old", time.Second)
 		b.expectFailure(!b.readable("b-2", "k"), "b-2 has a sound disk, and nobody has written the key since")
 		b.Do("{do: heal}")
+	})
+}
+
+func TestOpenACappedAddInAMergeLeavesItsSiteMoreEntries(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.runs("a-1", "XADD log * n 1;XADD log * n 2;XADD log * n 3")
+		b.inMidMerge(func() {
+			for _, op := range b.bulk("near", 3<<20) {
+				b.save("a-0", op)
+			}
+			b.runs("a-1", "XTRIM log MAXLEN 1")
+		})
+		b.Run(2 * time.Second)
+		b.runs("b-1", "XADD log MAXLEN 1 * n 4")
+		var got [][]string
+		b.Machine("b-1").readStream("log", "XRANGE KEY - +", func(entries [][]string, _ stream.Reply) { got = entries })
+		b.Run(time.Second)
+		b.expectFailure(len(got) > 1, "a stream that is capped at one entry has %d", len(got))
 	})
 }

@@ -199,7 +199,7 @@ func (s *sequencer) mayTidy(st *step, key []byte, head *record.Head) bool {
 	return len(coming) == 0 && (st.completed == nil || !s.Scout.MayChange(key, st.completed.All))
 }
 
-// lacksEveryMember reports whether a collection exists only by members that a split holds back, and was not emptied here.
+// lacksEveryMember reports whether a collection exists only by members that a split holds back.
 func (s *sequencer) lacksEveryMember(key []byte, head *record.Head) bool {
-	return head.Type != record.TypeStream && !head.MayBeHollow() && s.draftOf(key, head).Len() == 0 && s.wholeness(key, head) == parted
+	return head.Type != record.TypeStream && s.draftOf(key, head).Len() == 0 && s.wholeness(key, head) == parted
 }

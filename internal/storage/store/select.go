@@ -139,11 +139,9 @@ func (sel *selection) needWhole(key []byte) {
 	}
 }
 
-// needMember has the read refused if a collection exists only by members that have yet to come. One that may have been emptied here
-// reads as empty, unless the read could also show that it exists.
+// needMember has the read refused if a collection exists only by members that have yet to come.
 func (sel *selection) needMember(key []byte, m *members) {
-	q := sel.query
-	if sel.witness != nil && q.By != collection.Name && m.shown.Len() == 0 && (q.InStep || !m.head.MayBeHollow()) && m.head.Type != record.TypeStream {
+	if sel.witness != nil && sel.query.By != collection.Name && m.shown.Len() == 0 && m.head.Type != record.TypeStream {
 		sel.witness(key, record.TiedTo(sel.store.Needed(key, m.head.Live)))
 	}
 }

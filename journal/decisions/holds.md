@@ -16,7 +16,7 @@ A model of three sites ran all three, before any code.
 
 ## What building it changed
 
-The model had no cut merges, bytes or speed. So `test/lives/holds.go` runs random histories on the real sequencer and store, with cut merges, lagging stores and IDs.
+The model had no cut merges, bytes or speed. So `test/lives/holds.go` runs random histories on the real sequencer and store, with cut merges, lagging stores and IDs. 20,000 of those now pass.
 
 - **One record, one removal.** Heads join their removals by dot. A `DEL` that ended two held lives in one write lost one of those at the next merge, and jobs came back. The explorer found it within 1,000 histories.
 - **An add joins a held life even if that has a deadline, and takes the deadline away.** The model began a new life there. With `RPUSH`, `EXPIRE` and receipts that lag by ten pops, the head filled its 32 KiB within 1,000 jobs, and that test took two minutes. It now stays under 500 bytes. The price: in a split, such a push renews the other side's items of that life, as a `PERSIST` would.
@@ -37,3 +37,7 @@ The model had no cut merges, bytes or speed. So `test/lives/holds.go` runs rando
 | 10 kB | Holds, each receipt alone | 288, 198, 219 | 250 | 20,646 |
 
 So a small job takes about 1.3 to 2 times the processor time. Takings logged 30.5 kB for a job of 10 kB. No client waits for a further round trip.
+
+## Under faults
+
+The two `_workers-…` scripts of `test/cases/clients` ran for a minute each, with and without splits, while nodes were killed and paused. Of 18,751 jobs none was lost. Seven came twice, all in one run with splits.

@@ -11,6 +11,7 @@ The next requests name a size that would fit, so it is not sent again and again.
 
 **Not chosen.** The builder's estimate in the parcel's header. It cannot know which keys the taker has, so a keeper with half of its memory in use could never have caught up on overwrites.
 
-**Test.** `TestAMergeThatWouldExhaustTheMemoryWaitsForDeletes`.
+**Test.** `TestAMergeThatWouldExhaustTheMemoryWaitsForDeletes`. On real processes, six full islands stopped at four islands' worth, with no crash, and saved deletes.
+In the first such run one node took five: two parcels had been weighed at once. A parcel now waits for those before it.
 
 **Left.** A node with no room to spool builds its parcels in memory, and nothing counts those. The narrow band of limits in which [a folder that fits is refused](folder-larger-than-memory.md) is as it was.

@@ -16,5 +16,6 @@ In the simulator: `large_merges_test.go`. In `test/cases/disks`: the four cases 
 
 **Left.**
 - A merge that does not fit ends only with more room if keys, not values, are its bulk. Markers are freed only after it.
+  By the code, deleting such keys all the same gives each side markers for the other's keys, which can fill its disk. The open test is `TestOpenAMergeOfLongKeysThatDoesNotFitOutlastsTheirDeletes`.
 - A node that took a parcel on the strength of two other keepers, and loses them before its rewrite, can fill its disk until they are back.
 - A lone node whose keys alone 0.6.0 let fill its disk needs a larger one.

@@ -198,3 +198,31 @@ func TestAMergeThatWouldExhaustTheMemoryWaitsForDeletes(t *testing.T) {
 		b.awaitOnly(10, keys)
 	})
 }
+
+// A delete leaves its key's name until the merge has ended, so it makes no room if names are the bulk.
+func TestOpenAMergeOfLongKeysThatDoesNotFitOutlastsTheirDeletes(t *testing.T) {
+	t.Parallel()
+	defer mustShowItsBug(t)
+	t.Run("trigger", func(t *testing.T) {
+		unjudged(t, soloSites(2), withDefaultCheckpoints(), func(b bench) {
+			b.Do("{do: split, sides: [[a-0], [b-0]]}")
+			b.Run(10 * time.Second)
+			var dels []record.Op
+			for i := range 3000 {
+				key := fmt.Appendf(nil, "%x", noisyPhoto(i).Value[:500])
+				b.save(b.machines[i%2].ID, record.Op{Key: key, Value: []byte("1")})
+				dels = append(dels, record.Op{Kind: record.Del, Key: key})
+			}
+			b.limitDisks(4<<20, 4<<20)
+			b.Run(10 * time.Second)
+			b.Do("{do: heal}")
+			b.Run(5 * time.Second)
+			for ops := range slices.Chunk(dels, 50) {
+				b.save("a-0", ops...)
+			}
+			b.Run(time.Minute)
+			waits := b.machines[0].Node.Describe(b.machines[0].Clock(), wallAtZero).MergeWaits
+			b.expectFailure(waits != "", "with every key deleted: %s", waits)
+		})
+	})
+}

@@ -32,7 +32,10 @@ func (g *Gauge) Wrote(files replica.Files, size int64) {
 	if d.Checkpoint != g.disk.Checkpoint { // any of the logs may be growth since
 		g.base = max(d.Checkpoint-parities(files.Parts), keys-d.Logs)
 	}
-	g.disk, g.files = d, files
+	g.disk, g.files, g.waitingFrom = d, files, max(g.waitingFrom, size)
+	if files.Unfit == 0 {
+		g.waitingFrom = size
+	}
 	next := g.plan(size)
 	switch cramped := d.Free < next.need(); {
 	case d.Total == 0:
@@ -98,7 +101,7 @@ func (g *Gauge) roomier(limit, size int64) bool { return limit/5*4 > g.diskLimit
 
 // Outdone reports whether another keeper would make the better host for a merge that waits here.
 func (g *Gauge) Outdone(size int64) bool {
-	return g.MergeWaits(size) != "" && (g.largest > size+size/4 || g.roomier(g.holdersDisks[0], size))
+	return g.MergeWaits(size) != "" && (g.largest > g.waitingFrom+g.waitingFrom/4 || g.roomier(g.holdersDisks[0], size))
 }
 
 // MergeWaits is why a store of this size cannot take in a merge, or "".

@@ -55,13 +55,14 @@ type Gauge struct {
 	// Unsealed is the part that is history, which the next checkpoint moves to the disk.
 	Unsealed int64
 
-	machine  Machine
-	disk     disk.Space // the machine's, with what has been written since
-	files    replica.Files
-	base     int64 // the least that the store's size can have been at the last checkpoint
-	lastRoom int64 // for all the folder's files, by the last measure
-	noDisk   bool  // see diskIsTooSmall
-	own      view.Room
+	machine     Machine
+	disk        disk.Space // the machine's, with what has been written since
+	files       replica.Files
+	base        int64 // the least that the store's size can have been at the last checkpoint
+	waitingFrom int64 // the largest that it has been since a parcel was refused. Adverts trail deletes
+	lastRoom    int64 // for all the folder's files, by the last measure
+	noDisk      bool  // see diskIsTooSmall
+	own         view.Room
 
 	limit        int64
 	node         string // whose limit that is

@@ -35,31 +35,43 @@ func forgottenWhileFreeing(t *testing.T, atA func(b bench), judge func(b bench) 
 	}
 }
 
-func TestAWrittenOffSitesNewKeysDoNotLoseToTheDeletesOfOtherKeys(t *testing.T) {
-	keys := func(kind record.Kind, prefix string) (ops []record.Op) {
-		for i := range 500 {
-			ops = append(ops, record.Op{Kind: kind, Key: fmt.Append(nil, prefix, i)})
-		}
-		return ops
+// manyOps are on 500 keys.
+func manyOps(kind record.Kind, prefix string) (ops []record.Op) {
+	for i := range 500 {
+		ops = append(ops, record.Op{Kind: kind, Key: fmt.Append(nil, prefix, i)})
 	}
-	forgottenWhileFreeing(t, func(b bench) { b.save("a-1", keys(record.Set, "new")...) }, func(b bench) (bool, string) {
-		for n := range 16 {
-			b.save("b-1", keys(record.Set, fmt.Sprint(n, "brief"))...)
-			b.save("b-1", keys(record.Del, fmt.Sprint(n, "brief"))...)
+	return ops
+}
+
+// churnKeys has 8,000 keys deleted and freed.
+func (b bench) churnKeys(id string) {
+	for n := range 16 {
+		b.save(id, manyOps(record.Set, fmt.Sprint(n, "brief"))...)
+		b.save(id, manyOps(record.Del, fmt.Sprint(n, "brief"))...)
+	}
+	b.Run(20 * time.Second)
+}
+
+// countMissing is for the keys of manyOps.
+func (b bench) countMissing(id, prefix string) (missing int) {
+	for _, op := range manyOps(record.Set, prefix) {
+		if !b.Inspect(b.Machine(id), op.Key).Infos[0].Exists {
+			missing++
 		}
-		b.Run(20 * time.Second)
+	}
+	return missing
+}
+
+func TestAWrittenOffSitesNewKeysDoNotLoseToTheDeletesOfOtherKeys(t *testing.T) {
+	forgottenWhileFreeing(t, func(b bench) { b.save("a-1", manyOps(record.Set, "new")...) }, func(b bench) (bool, string) {
+		b.churnKeys("b-1")
 		for _, id := range siteB { // so the list of freed keys comes from their disks
 			b.restartNow(id)
 			b.Run(3 * time.Second)
 		}
 		b.Do("{do: heal}")
 		b.Run(15 * time.Second)
-		missing := 0
-		for _, op := range keys(record.Set, "new") {
-			if !b.Inspect(b.Machine("b-1"), op.Key).Infos[0].Exists {
-				missing++
-			}
-		}
+		missing := b.countMissing("b-1", "new")
 		return missing > 0, fmt.Sprint(missing, " keys that nobody deleted have no value")
 	})
 }

@@ -211,3 +211,25 @@ func TestATokenFromAfterASecondRecoveryIsNotLost(t *testing.T) {
 		b.await(0, "only the first is lost", func(m *Machine) bool { return m.Node.Lost(first) && !m.Node.Lost(second) })
 	})
 }
+
+func TestARecoveredMeshTakesNoneOfAReturningKeepersKeysForFreedOnes(t *testing.T) {
+	t.Parallel()
+	unjudged(t, pairAndThree, freeing(), func(b bench) {
+		b.save("a-0", manyOps(record.Set, "bed")...)
+		b.Run(2 * time.Second)
+		for _, m := range b.machines {
+			b.Kill(m, true)
+		}
+		for _, id := range siteB {
+			b.Start(b.Machine(id), scenario.DiskEmpty)
+		}
+		b.recover(b.Machine("b-0"))
+		b.Run(10 * time.Second)
+		b.churnKeys("b-1")
+		b.Start(b.Machine("a-0"), scenario.DiskKept)
+		b.Run(15 * time.Second)
+		if missing := b.countMissing("b-1", "bed"); missing > 0 {
+			b.t.Error(missing, "keys that nobody deleted have no value")
+		}
+	})
+}

@@ -75,7 +75,7 @@ func (s State) losers(archived []Sibling) []Sibling {
 		if !s.Written() && !s.IsZero() { // its marker was freed before this loser was archived
 			return a.dismisses()
 		}
-		if a.loss.cause == overran { // a renewal may have brought it back
+		if a.loss.cause == overran || a.lostToFreed() { // a renewal may have brought it back, or no sibling shows what beat it
 			return s.HasSibling(a.Dot)
 		}
 		if a.loss.cause == lapsed { // it stays if another island brings the value back, or it would return with the next write

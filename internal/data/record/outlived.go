@@ -14,20 +14,28 @@ import (
 // No freed delete of the key is later than freedAt.
 func (f *Floor) Outlived(s, held State, freedAt func() int64) (rest State, losers []Sibling) {
 	for _, a := range s.siblings {
-		if a.isOpaque() || !a.exists() || held.hasSeen(a.Dot) || a.in != (membership{}) { // a head judges its own rows
+		if a.isOpaque() || !a.exists() || held.hasSeen(a.Dot) {
 			continue
 		}
-		early := a.base.stamp < f.FreesBefore() && f.whole() && a.base.stamp < freedAt()
-		if early || a.base.exists && f.Records.Has(a.base.dot) {
+		early := a.base.stamp < f.FreesBefore() && f.whole() && f.endsCell(&a, freedAt())
+		if early || a.base.exists && a.in == (membership{}) && f.Records.Has(a.base.dot) { // a head judges what else became of a row's base
 			losers = append(losers, a.losing(rank{max(a.base.stamp, f.Latest()), a.base.freedDelete()}, outranked))
 		}
 	}
 	return s.without(losers), losers
 }
 
-// freedDelete is the dot that such a loser names for its loss. An entry of a history that names none cannot keep its branch.
+// endsCell reports whether the marker that gave freedAt ends a cell. An expiry gives one past its base, and spares a count that it never saw begin.
+func (f *Floor) endsCell(a *Sibling, freedAt int64) bool {
+	if freedAt == a.base.stamp+1 && !a.base.exists {
+		return slices.ContainsFunc(a.births(nil), f.Records.Has)
+	}
+	return a.base.stamp < freedAt
+}
+
+// freedDelete is the dot that such a loser names for its loss. An entry of a history that names none keeps no loss.
 func (a *base) freedDelete() frontier.Dot {
-	if a.dot.Origin == 0 && a.branch != 0 {
+	if a.dot.Origin == 0 {
 		return frontier.Dot{Origin: blankOrigin, Seq: 1}
 	}
 	return a.dot
@@ -69,6 +77,7 @@ func (s State) without(losers []Sibling) State { return s.WithoutSiblings(among(
 
 // Rescue is the record at dot that archives a loser which its key's state no longer had. Its state is zero unless
 // the key has been freed. It then gives the key a row again, for listings of conflicts, and ends what has outlived it.
+// It must do so even if the host has taken that write out as it came, since no other record tells the nodes that have it.
 func (s State) Rescue(loser Sibling, dot frontier.Dot) (next State, hidden []Sibling) {
 	hidden = []Sibling{loser}
 	for _, a := range s.siblings {
@@ -76,13 +85,8 @@ func (s State) Rescue(loser Sibling, dot frontier.Dot) (next State, hidden []Sib
 			hidden = append(hidden, a.Clone().losing(rank{loser.loss.stamp, loser.loss.dot}, outranked))
 		}
 	}
-	switch next = s.without(hidden[1:]); {
-	case !next.Written():
-		next = next.Freed(dot)
-	case len(hidden) == 1:
-		next = State{}
-	case !slices.ContainsFunc(next.siblings, func(a Sibling) bool { return a.Dot.Origin == dot.Origin }):
-		next.dots = next.Freed(dot).dots // so that parcels carry it
+	if !s.Written() || loser.lostToFreed() {
+		next = s.with(dot, s.without(hidden[1:]).siblings...)
 	}
-	return next.Clone(), slices.CompactFunc(hidden, func(a, b Sibling) bool { return a.Is(b) })
+	return next, slices.CompactFunc(hidden, func(a, b Sibling) bool { return a.Is(b) })
 }

@@ -64,7 +64,8 @@ func (h *Head) TakesEnded(earlier *Head) bool {
 // revives reports whether h may show cells of a birth that an earlier head has hidden.
 func (h *Head) revives(earlier *Head, l *headLife, birth rank) bool {
 	was := earlier.lifeOf(birth.dot)
-	return earlier.past.Has(birth.dot) && (was == nil || !was.mayShow || earlier.beats(was, birth) && !h.beats(l, birth) || h.voidsAnew(earlier, birth.dot)) ||
+	known := was != nil || earlier.past.Has(birth.dot) // the past of a written-off node's head may have lost the floor's records
+	return known && (was == nil || !was.mayShow || earlier.beats(was, birth) && !h.beats(l, birth) || h.voidsAnew(earlier, birth.dot)) ||
 		l.adoptsAnew(earlier, was)
 }
 

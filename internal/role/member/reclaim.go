@@ -17,6 +17,7 @@ import (
 // stepReclaim has a host free the markers of deleted keys.
 func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 	n.shareFloor(now)
+	n.listRenewed(now)
 	host, _ := n.duty.(*order.Host)
 	if host == nil || host.Sealed() || !n.whole() || n.retiring || !n.clock.Running() {
 		n.reclaimer = nil

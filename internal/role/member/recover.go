@@ -16,6 +16,10 @@ import (
 // Proofs then name it, so every node that has outlived the lost copies hears of it.
 const recoveryMark = 0xa7011ec0
 
+func marksRecovery(span frontier.Range) bool { return span.Origin>>32 == recoveryMark }
+
+func wasRecovered(held frontier.Frontier) bool { return slices.ContainsFunc(held, marksRecovery) }
+
 // Recover takes an operator's word that a stopped node's folder is a whole copy, whatever it has lost.
 // Nothing in a mesh can tell that no better one will return. It returns the number of keys there.
 func Recover(fs disk.FS, id string, meshSecret []byte, nonce uint32, log *slog.Logger) (keys int, err error) {
@@ -26,6 +30,7 @@ func Recover(fs disk.FS, id string, meshSecret []byte, nonce uint32, log *slog.L
 		}
 		m.noteUpgrade(r)
 		m.Member, m.Joined, m.debt, m.bequest.Records, m.returns = true, true, nil, nil, nil
+		m.lost = m.lost.Union(r.Store().Past().Minus(r.Accepted())) // or reads would wait for the folders that may have had those
 		r.SaveMeta(m.encode())
 		r.Mended()
 		r.AddParcel(0, replica.Parcel{Gives: frontier.Of(frontier.Range{Origin: recoveryMark<<32 | frontier.Origin(nonce), First: 1, Last: 1})})
@@ -60,7 +65,7 @@ func (n *Node) noticeRecovery(hostHolds frontier.Frontier) {
 		n.strays = n.strays.Intersect(n.front.Seen()).Minus(hostHolds)
 	}
 	for _, span := range hostHolds {
-		if span.Origin>>32 != recoveryMark || n.noticed.HasRange(span) || len(n.strays) > 0 && n.view.Absent > 0 {
+		if !marksRecovery(span) || n.noticed.HasRange(span) || len(n.strays) > 0 && n.view.Absent > 0 {
 			continue
 		}
 		n.noticed, k.recoveries = n.noticed.Add(span), k.recoveries.Intersect(hostHolds).Add(span)

@@ -16,6 +16,7 @@ type comeback struct {
 	behind    bool
 
 	shareAt   time.Duration // see shareFloor
+	listAt    time.Duration // see listRenewed
 	strayedAt int64         // on the mesh clock; see limitFreedList
 }
 
@@ -35,9 +36,10 @@ const freedListShare, freedListBytes = 16, 64 << 20
 
 // limitFreedList gives that list room from a write-off on. No round ends until every node has heard of that.
 // If the folder returns, only later rounds show that all its writes have come. So do they after a restart.
+// A recovered mesh may not even know of the folders that can return.
 func (n *Node) limitFreedList(now time.Duration) {
 	c, own := &n.comeback, n.replica.Store()
-	if c.strayedAt == 0 || n.mesh.MayStray() {
+	if c.strayedAt == 0 || n.mesh.MayStray() || wasRecovered(n.replica.Held()) {
 		c.strayedAt = n.clock.Now(now)
 	}
 	var room int64
@@ -52,5 +54,13 @@ func (n *Node) shareFloor(now time.Duration) {
 	if c, floor := &n.comeback, n.replica.Store().UnloggedFloor(); floor != nil && now >= c.shareAt {
 		c.shareAt = now + time.Second
 		n.front.Write(now, &order.Request{Ops: []record.Op{floor.Op()}, Deadline: c.shareAt, Done: func(order.Outcome) {}})
+	}
+}
+
+// listRenewed is paced, since after a cut merge some rows wait until the heal.
+func (n *Node) listRenewed(now time.Duration) {
+	if c := &n.comeback; now >= c.listAt {
+		c.listAt = now + 10*time.Millisecond
+		n.replica.Store().ListRenewed()
 	}
 }

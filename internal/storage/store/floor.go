@@ -37,7 +37,7 @@ func (f *floors) add(note *record.Sibling) {
 		if f.noted != nil {
 			floor = floor.Join(f.noted)
 		}
-		f.noted = floor
+		f.noted, f.freed.setBack = floor, floor.Era > 0
 		f.behind.Store(true)
 	}
 }
@@ -66,7 +66,19 @@ func (f *floors) outlived(key []byte, s, held record.State) (rest record.State, 
 	if len(floor.Records) == 0 || held.Written() {
 		return s, nil
 	}
-	return floor.Outlived(s, held, func() int64 { return f.freed.of(key) })
+	if !record.IsRow(key) {
+		return floor.Outlived(s, held, func() int64 { return f.freed.of(key) })
+	}
+	// The table would take the new members of a site that was founded apart for removed ones. A stream's rows have rules of their own.
+	if f.freed.listed == nil || isStreamRow(key) {
+		return s, nil
+	}
+	return floor.Outlived(s, held, func() int64 { return f.freed.listed[record.DigestOf(key)] })
+}
+
+func isStreamRow(row []byte) bool {
+	t, _, _ := record.SplitRowKey(row)
+	return t == record.TypeStream
 }
 
 // lift keeps a key's version from falling as s is joined to held. It cannot wait for a host's record.

@@ -29,6 +29,7 @@ type history struct {
 	floors     floors
 	absences   absences
 	survivors  survivors
+	renewed    renewed
 }
 
 // add copies what it keeps.

@@ -169,6 +169,9 @@ func (s *Store) joinLocked(group []record.Entry) {
 // joinEntry leaves the collections' indexes to its caller.
 func (s *Store) joinEntry(e *record.Entry, hash uint64, digest record.Digest) {
 	s.states.joined.row = -1
+	if record.IsRow(e.Key) && e.State.Wipes() {
+		s.noteWiped(hash, e)
+	}
 	var losing []record.Sibling
 	fillsCut := s.history.orphans.fillsCut(e.State)
 	if fillsCut {

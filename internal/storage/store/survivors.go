@@ -13,7 +13,8 @@ import (
 // node's has. So a parcel for it ends with the survivors: the writes in the floor that are still siblings. The
 // copy drops all others. That is true at any time and for any copy, so it is as safe to repeat as a join.
 //
-// A copy that lacks part of a partial floor gets such a list of the rows alone.
+// A list of the rows alone follows, since a hash's token has the dot of its first field, and outlasts that.
+// A copy that lacks only part of a partial floor gets just that one.
 //
 //	note = range, count, the distance of each seq from the last; or two bytes before the first note;
 //	       or after the last note: empty, or one byte for a list of rows
@@ -38,10 +39,10 @@ func (s *Store) ExportSurvivors(have frontier.Frontier, emit func(chunk []byte) 
 			return err
 		}
 	}
-	if have.Covers(floor.Partial) {
+	if have.Covers(floor.OfRows()) {
 		return nil
 	}
-	return s.exportSurvivors(floor.Partial, true, emit)
+	return s.exportSurvivors(floor.OfRows(), true, emit)
 }
 
 func (s *Store) exportSurvivors(floor frontier.Frontier, ofRows bool, emit func(chunk []byte) error) error {

@@ -92,9 +92,6 @@ func (t *turns) admit(op *record.Op, state record.State) (stamp int64) {
 	if t.turn.Session != 0 || floor != 0 {
 		t.touched = append(t.touched, touch{op.Key, op.Kind})
 	}
-	if op.Kind == record.Set || op.Kind == record.Del { // a row's stamp has been raised to its old one by now
-		stamp = max(stamp, record.StampOver(stamps.Any, max(min(t.stamp, t.now), floor)))
-	}
 	return max(stamp, floor)
 }
 

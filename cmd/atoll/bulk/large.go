@@ -168,7 +168,10 @@ func (im *importer) begin(ctx context.Context, p part, send func(mode string, la
 	default:
 		k.surplus = old.others
 	}
-	if last != nil && (old.Exists || unread) && !isUnfinished(old.ExpiresAt) {
+	if shape := im.shapes.of(first.Key); last == nil { // those that are there take no more room
+		need = need * int64(shape.members-old.shared) / int64(shape.members)
+	}
+	if (last != nil && (old.Exists || unread) || len(k.surplus) > 0 && need > 0) && !isUnfinished(old.ExpiresAt) {
 		if fits, err := im.room.has(ctx, im.c, need); err != nil {
 			return err
 		} else if !fits {
@@ -186,7 +189,7 @@ func (im *importer) begin(ctx context.Context, p part, send func(mode string, la
 
 func (im *importer) skipLarge(key, why string) {
 	k := im.large[key]
-	k.left, k.skipped, k.underWay = true, true, false
+	k.left, k.skipped, k.underWay, k.surplus = true, true, false, nil
 	im.skip(key, why)
 }
 
@@ -194,6 +197,7 @@ func (im *importer) skipLarge(key, why string) {
 type presentKey struct {
 	client.Dump
 	others  []string // its members that the import lacks, if it has the same type
+	shared  int      // how many it has of the import's
 	hasOwn  bool     // it has a stream's run that the import has too
 	addedTo bool     // it is a stream that an app has added to since it was loaded
 }
@@ -220,7 +224,7 @@ func (im *importer) look(ctx context.Context, first backup.Record) (old presentK
 				return err
 			} else if !own[first.Key].has(m.Name) {
 				old.others = append(old.others, m.Name)
-			} else if stream.StartOf(m.Name) != "" {
+			} else if old.shared++; stream.StartOf(m.Name) != "" {
 				old.hasOwn = true
 			}
 			old.addedTo = old.addedTo || ofStream(first) && stream.HasBeenAddedTo(m.Name, m.Value)

@@ -116,11 +116,14 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		opts.Progress(l.done)
 		return nil
 	}
+	var lapsed []string // an earlier run may have left a part of these
 	isLive := func(r backup.Record) bool {
 		if !hasPassed(r.ExpiresAt, now) {
 			return !groups.has(r) && !s.destroyed.has(r)
 		} else if expired.note(r) {
-			total.Expired++
+			if total.Expired++; isOrdered(r) && s.shapes != nil {
+				lapsed = append(lapsed, r.Key)
+			}
 		}
 		return false
 	}
@@ -138,6 +141,9 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 	if err == nil && len(s.shapes) > 0 {
 		whole := &importer{Spool: s, c: c, opts: opts, window: window, count: count}
 		err = whole.run(ctx, func(r backup.Record) bool { return s.takesWhole(r, opts.Existing) && isLive(r) })
+		if err == nil {
+			err = whole.removeUnfinished(ctx, lapsed)
+		}
 	}
 	return total, err
 }

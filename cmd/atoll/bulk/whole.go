@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -100,13 +101,13 @@ func (im *importer) writeSmall(ctx context.Context, b batch) (Loaded, error) {
 		}
 	}
 	for i, reply := range im.c.DoMany(ctx, questions...) {
-		switch ttl, _ := reply.Value.(int64); {
+		switch {
 		case errors.Is(reply.Err, client.ErrForbidden):
 			im.doubtWhole(present[i].Key)
 			loaded.Kept++
 		case reply.Err != nil:
 			return loaded, reply.Err
-		case isUnfinished(time.UnixMilli(time.Now().UnixMilli() + ttl)):
+		case saysUnfinished(reply.Value):
 			im.putOff(present[i])
 		default:
 			im.noteLeft(present[i])
@@ -114,6 +115,38 @@ func (im *importer) writeSmall(ctx context.Context, b batch) (Loaded, error) {
 		}
 	}
 	return loaded, nil
+}
+
+// saysUnfinished takes the reply to a PTTL.
+func saysUnfinished(reply any) bool {
+	ttl, _ := reply.(int64)
+	return isUnfinished(time.UnixMilli(time.Now().UnixMilli() + ttl))
+}
+
+// removeUnfinished takes keys that have expired. A part that an earlier run has left of one has a mark in the place of that deadline.
+func (im *importer) removeUnfinished(ctx context.Context, keys []string) error {
+	for some := range slices.Chunk(keys, batchRecords) {
+		var questions, removals [][]any
+		for _, key := range some {
+			questions = append(questions, []any{"PTTL", key})
+		}
+		for i, reply := range insist(ctx, im.c, questions...) {
+			switch {
+			case errors.Is(reply.Err, client.ErrForbidden):
+				im.doubtWhole(some[i])
+			case reply.Err != nil:
+				return reply.Err
+			case saysUnfinished(reply.Value):
+				removals = append(removals, []any{"DEL", some[i]})
+			}
+		}
+		for _, reply := range insist(ctx, im.c, removals...) {
+			if reply.Err != nil {
+				return reply.Err
+			}
+		}
+	}
+	return nil
 }
 
 // noteLeft names a list or a stream that is not written at all, since other collections gain their missing members.

@@ -190,14 +190,15 @@ func (h *Head) retimedLife(a *Sibling) *headLife {
 }
 
 // LostToDrop gives such a cell as a conflict, if only the drop of its life can have wiped it. h must have all that the wiping host's head had.
-// missed is the records of the floor that the cell's holder lacked. If any of them wrote the life, that was not dropped.
+// missed is the records of the floor that the cell's holder lacked. If any of them wrote the life, that was not dropped, or else has its residue.
 func (h *Head) LostToDrop(a Sibling, missed frontier.Frontier) (_ Sibling, ok bool) {
 	l := h.retimedLife(&a)
-	return a.lapsed(a.rank(), a.in.birth), l != nil && len(l.records.Intersect(missed)) == 0
+	isPutBack := func(t timer) bool { return t.origin == residueOrigin }
+	return a.lapsed(a.rank(), a.in.birth), l != nil && (len(l.records.Intersect(missed)) == 0 || slices.ContainsFunc(l.timers, isPutBack))
 }
 
 // Wipes reports whether s, a row's, says that some writes are gone, and has no write of an app in their place.
-func (s State) Wipes() bool { return !s.IsZero() && !s.hasCell() }
+func (s State) Wipes() bool { return !s.IsZero() && !s.HasCell() }
 
 // ReplacedBy is s with only the writes that next has replaced.
 func (s State) ReplacedBy(next State) State {

@@ -230,10 +230,11 @@ func (s State) exists() bool {
 
 // showsHead reports whether a collection outranks all the cells of s. It may have no member.
 func (s State) showsHead() bool {
-	return s.HasHead() && (!s.hasCell() || s.view().underHead)
+	return s.HasHead() && (!s.HasCell() || s.view().underHead)
 }
 
-func (s State) hasCell() bool {
+// HasCell reports whether any sibling is no part of a head, and no husk.
+func (s State) HasCell() bool {
 	return anyOf(s.siblings, func(a *Sibling) bool { return !a.isOpaque() })
 }
 

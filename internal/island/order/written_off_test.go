@@ -132,6 +132,11 @@ func (w *strayWorld) play(step string) {
 				w.free(n > 0)
 			}
 		}
+	case "hears": // a file has come, and the reply is still on its way
+		w.fetch(north, south)
+		w.tidy(north, new(record.Holders))
+	case "lists":
+		w.withLists = true
 	case "heals":
 		w.heal(at, north+south-at)
 	}
@@ -179,7 +184,11 @@ func strayStory(seed int) string {
 		}
 		steps = append(steps, []string{"n drops", "n frees 0", "n frees 1", "n waits 8; n frees 1"}[r.IntN(4)])
 	}
-	return strings.Join(append(steps, []string{"n heals", "s heals"}[r.IntN(2)]), "; ")
+	steps = append(steps, []string{"n heals", "s heals", "n hears; s heals", "n hears; " + write("s") + "; n heals"}[r.IntN(4)])
+	if r.IntN(3) == 0 {
+		steps = append(steps, "n frees 1; n heals")
+	}
+	return []string{"", "n lists; "}[r.IntN(2)] + strings.Join(steps, "; ")
 }
 
 func shownBy(a lives.Answer) (amounts int64) {
@@ -244,6 +253,9 @@ func TestAWrittenOffIslandMergesByTheUsualRules(t *testing.T) {
 		"n shares; s put 1; n put 0; n delete; n frees 1; n heals",
 		"n put 3; n shares; s put 4; n expire 2; n waits 2; n frees 1; n heals",
 		"n put 1; n shares; s put 2; n remove 1; n frees 1; s heals",
+		// The south goes on writing while the reply to its file is on its way.
+		"n put 3; n shares; n expire 2; n waits 2; n frees 1; s put 4; n hears; s expire 20; n heals",
+		"n shares; s put 2; s put 0; n put 0; n delete; n frees 1; n hears; s expire 20; n heals",
 		// A copy that is only old lists nothing of a collection that has expired since.
 		"n put 3; n expire 14; n shares; n waits 8; n frees 1; n heals",
 	} {

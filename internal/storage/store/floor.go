@@ -63,7 +63,7 @@ func (f *floors) enforce(held frontier.Frontier) {
 // outlived is record.Floor.Outlived, for any state that is Above the floor.
 func (f *floors) outlived(key []byte, s, held record.State) (rest record.State, losers []record.Sibling) {
 	floor := f.get()
-	if len(floor.Records) == 0 || held.Written() {
+	if len(floor.Records) == 0 || held.HasCell() {
 		return s, nil
 	}
 	if !record.IsRow(key) {

@@ -94,9 +94,9 @@ func TestLimitsOfCollections(t *testing.T) {
 		}
 		script := []string{"SADD $ " + strings.Repeat("m", 4097), "ERR field or member too large", "SADD $ " + strings.Repeat("m", 4096), "1",
 			"SMEMBERS $", "ERR reply too large", "SRANDMEMBER $ -9223372036854775807", "ERR reply too large", "SUNION $ $", "ERR reply too large",
-			"SPOP $ 10001", "ERR", "RENAME $ $2", "ERR", "SUNIONSTORE $2 $", "ERR", "ATOLL.EXEC 3 SADD $ new 2 SMEMBERS $", "ERR", "SCARD $", "101001",
+			"RENAME $ $2", "ERR", "SUNIONSTORE $2 $", "ERR", "ATOLL.EXEC 3 SADD $ new 2 SMEMBERS $", "ERR", "SCARD $", "101001",
 			"GET \xff\x00\xfe\xa7\x01m\x02", "ERR keys that start", "SET \xff\x00\xfe\xa7\x01m\x02 1", "ERR keys that start", "MSET \xff\x00\xfe\xa7\x01m\x02 1", "ERR keys that start",
-			"DEL $", "1", "SADD $ 7", "1", "SMEMBERS $", "[7]"}
+			"SPOP $ 10001", "[", "SCARD $", "91001", "DEL $", "1", "SADD $ 7", "1", "SMEMBERS $", "[7]"}
 		for i := range script {
 			script[i] = strings.ReplaceAll(script[i], "$", key)
 		}

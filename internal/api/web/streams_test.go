@@ -144,13 +144,12 @@ func TestLimitsOfStreams(t *testing.T) {
 	}
 }
 
-// Its note would be a record that no node could read.
-func TestAPopUnderAnIDIsRefusedIfItsReplyIsTooLargeToKeep(t *testing.T) {
+func TestAPopUnderAnIDGivesNoMoreThanTheIDCanKeep(t *testing.T) {
 	a := appAt(t, meshtest.Start(t), meshtest.Keeper, "")
 	for i := range 30 {
 		a.expect(fmt.Sprint("SADD large ", i, strings.Repeat("m", 4000)), "1")
 	}
-	a.expect("ATOLL.ONCE all SPOP large 30", "ERR", "SCARD large", "30", "SET after 1", "OK")
+	a.expect("ATOLL.ONCE all SPOP large 30", "[", "ATOLL.ONCE all SPOP large 30", "[", "SCARD large", "14", "SET after 1", "OK")
 }
 
 func TestTheDashboardShowsAStream(t *testing.T) {

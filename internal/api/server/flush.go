@@ -79,7 +79,7 @@ func (c *conn) flushKeys(args [][]byte) {
 func (c *conn) deleteAll(ctx context.Context, entries []store.Entry, deleted *int) (all bool) {
 	var ops []record.Op
 	for _, e := range entries {
-		if !e.Event.Removes() && c.user.Writable.Match(e.Key) {
+		if (!e.Event.Removes() || e.State.MayHideHolds()) && c.user.Writable.Match(e.Key) {
 			ops = append(ops, record.Op{Kind: record.Del, Key: e.Key})
 		}
 	}

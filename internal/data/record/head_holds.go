@@ -16,6 +16,9 @@ func (h *Head) MayHideHolds() bool {
 	return h.Type.CanHold() && anyOf(h.lives, func(l *headLife) bool { return l.mayShow && !l.shows })
 }
 
+// MayHideHolds is that of the head of s.
+func (s State) MayHideHolds() bool { return s.HasHead() && new(s.Head()).MayHideHolds() }
+
 // Births names some lives, each once. It is never changed in place.
 type Births []frontier.Dot
 
@@ -52,19 +55,19 @@ func (h *Head) ShowsAny(births []frontier.Dot) bool {
 
 // Rejoinable is the birth of a held life that an add may join, or zero. Otherwise each pop whose receipt is late would leave a life in the head.
 func (h *Head) Rejoinable(held Births) frontier.Dot {
-	if hidden := h.Hidden(held); len(hidden) > 0 {
-		return hidden[0]
+	for _, birth := range h.Hidden(held) {
+		if !anyOf(h.removals, func(r *removal) bool { return r.lives.Has(birth) }) { // or a busy life would gather those without end
+			return birth
+		}
 	}
 	return frontier.Dot{}
 }
 
-// rejoin shows that life again. The add has found no key, so it must get no deadline.
+// rejoin shows that life again. The add has found no key, so it must get no deadline, not even one that another island is giving the life.
 func (n *headWrite) rejoin(e *Edit, op *Op) *headLife {
 	n.lifeOf(e.Rejoins).shows = true
 	l := n.fuseShown(e.First.Seq, true)
-	if l.timer.deadline != 0 {
-		l.timers = l.timers.changed(l.names(), op, n.w)
-	}
+	l.timers = l.timers.changed(l.names(), op, n.w)
 	return l
 }
 

@@ -10,6 +10,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 	"atoll/internal/storage/store"
@@ -126,10 +127,12 @@ func TestAHeldItemMeetsOtherWrites(t *testing.T) {
 		"a push x; b merge; b pop; a hold; a merge; a release": "[] [] missing",
 		"a push x; b merge; b del; a hold; a release; a merge": "[] [] missing",
 
-		"a push x; b merge; a hold; b hold; b release; a merge":            "[] [x] missing",
-		"a push x; b merge; a hold; b hold; b release; a merge; a release": "[x] []",
-		"a push x; b merge; a hold; b hold; b receipt; a merge; a release": "[] [] missing",
-		"a push x; b merge; b lset; a hold; a merge; a tidy; a release":    "[y] []",
+		"a push x; b merge; a hold; a push y; b expire; a receipt; a merge; a late": "[y] []",
+		"a push x z; b merge; b lset2; a hold; a drain; a receipt; a merge":         "[y] []",
+		"a push x; b merge; a hold; b hold; b release; a merge":                     "[] [x] missing",
+		"a push x; b merge; a hold; b hold; b release; a merge; a release":          "[x] []",
+		"a push x; b merge; a hold; b hold; b receipt; a merge; a release":          "[] [] missing",
+		"a push x; b merge; b lset; a hold; a merge; a tidy; a release":             "[y] []",
 	} {
 		stamp := new(int64(1e12))
 		hosts := map[string]*popHost{"a": newPopHost(t, 1, stamp), "b": newPopHost(t, 2, stamp)}
@@ -147,6 +150,8 @@ func TestAHeldItemMeetsOtherWrites(t *testing.T) {
 				h.do(popOf(false, 1))
 			case "lset":
 				h.do(insertOf(collection.Over, 0, "y")...)
+			case "lset2":
+				h.do(insertOf(collection.Over, 1, "y")...)
 			case "del":
 				h.do(del)
 			case "set":
@@ -418,5 +423,35 @@ func BenchmarkBlockedPop(b *testing.B) {
 				b.ReportMetric(float64(logged)/float64(w.Call-1), "logged-B/op")
 			})
 		}
+	}
+}
+
+func TestADrainBesideHeldItemsWritesOnlyTheHeadAndKeepsItSmall(t *testing.T) {
+	h := newPopHost(t, 1, new(int64(1e12)))
+	for n := range uint64(300) {
+		h.now = h.work.restUntil
+		h.do(pushOf(collection.Right, slices.Repeat([]string{"x"}, 20)...))
+		h.try(new(tryOf(n+1, h)), 1)
+		drain := h.do(record.Op{Kind: record.Select, Key: mergedKey, Value: collection.All(record.TypeList, mergedKey).Append(nil)}, record.Op{Kind: record.Del, Key: mergedKey})
+		if records := drain.Range.Last - drain.Range.First; records > 4 || len(h.items()) > 0 {
+			t.Fatalf("drain %d takes %d records, and leaves %v", n, records, h.items())
+		}
+		if h.settle(tryOf(n, h), true, ""); n%10 == 9 {
+			h.tidyAll(&record.Holders{Here: h.held})
+		}
+	}
+	if h.expect("[] [x]"); h.store.State(mergedKey).Size() > 500 {
+		t.Errorf("the head has %d bytes", h.store.State(mergedKey).Size())
+	}
+}
+
+func TestAFlushListsAKeyWhoseItemsAreAllHeld(t *testing.T) {
+	h := newPopHost(t, 1, new(int64(1e12)))
+	h.do(pushOf(collection.Right, "x"))
+	h.try(new(tryOf(1, h)), 1)
+	for !h.store.Sort() {
+	}
+	if page, _ := h.store.Query(store.Query{Listing: store.Written, Match: glob.NewSet("*"), Limit: 10, Bare: true}); len(page.Entries) != 1 || page.Entries[0].Event.Removes() {
+		t.Errorf("the listing has %+v", page.Entries)
 	}
 }

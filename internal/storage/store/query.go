@@ -156,6 +156,9 @@ func (p *pager) offer(number int) *Entry {
 		return nil
 	}
 	e := Entry{Key: split.append(make([]byte, 0, len(key))), Event: state.Event(), Type: state.Type(), Due: state.Due(), misstated: p.store.isMisstated(key)}
+	if p.Listing == Written && p.Bare && state.MayHideHolds() { // a flush must not pass over it
+		e.Event = record.WasSet
+	}
 	if p.size += len(key) + entryOverhead; !p.Bare {
 		e.State, p.size = state.Clone(), p.size+len(rest)
 	}

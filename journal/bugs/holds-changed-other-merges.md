@@ -1,0 +1,14 @@
+# What a tester found in holds
+
+**Found by** a model-run tester, within 45 minutes after [holds](../decisions/holds.md) had landed. The explorer had missed the first two, since it excuses losses once a key has had a deadline, and writes no member twice.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A job that was pushed just after a blocked pop had emptied its list expired at a merge. | It joined the held life, which the other side had given a deadline. | Such a push always says that its life has no deadline, and the longest wins. |
+| A `RENAME` beside a held member beat the other side's `ZADD`. | It wrote a tomb for each member, and those merge as `ZREM` does. | It is one removal in the head, without the held members' records. No add joins such a life again, so the head stays small. |
+| A script that read and deleted 9,000 jobs ran out of time while one was held. | It paid for those tombs. | The same. |
+| A job came back after `FLUSHALL`. | A flush deleted only the keys that show. | It also deletes those that may have held jobs. |
+
+**Open.** A worker that reads its job and closes with a reset leaves that job in `ATOLL.POPPED`. Its kernel has put off the acknowledgement, and Linux takes none from a reset. The node sees the same if the reset has crossed the reply, and a receipt would then lose the job. No fix was built.
+
+**Tests.** Two stories of `TestAHeldItemMeetsOtherWrites`, `TestADrainBesideHeldItemsWritesOnlyTheHeadAndKeepsItSmall` and `TestAFlushListsAKeyWhoseItemsAreAllHeld`. In `test/cases/jobs`: `new-job-expires-by-the-old-lists-deadline`, `rename-beside-a-held-job-removes-the-other-sides-add`, `script-cannot-delete-a-queue-with-a-held-job`, `flushed-job-comes-back`, and the open `done-jobs-are-listed-if-the-worker-closes-by-reset`.

@@ -13,3 +13,6 @@
 **Left.** A `SET` in a merge that was cut short removes one by one the members that have come ahead of their records. Those do not come back.
 
 **Tests.** `TestAnUncertainSetOfACollectionLosesWhole`, `TestASetThatHasTakenEffectGivesNoMemberBack`, and `test/cases/sessions/uncertain-set-leaves-half-a-hash`.
+
+**What the fix broke.** A model-run tester of fixes found that a plain `SET` over a collection then took its lost removals out of the history. Their rows now had no cell to remove, so `Head.Tidy` archived their losers as ones that a renewal may bring back, which are hidden while they are in their row.
+Only cells get that mark now. The case `set-over-a-collection-erases-its-listed-removals` failed before, and CI runs it.

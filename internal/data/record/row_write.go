@@ -128,7 +128,9 @@ func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
 	if !anyOf(row.siblings, func(a *Sibling) bool { return h.fateInRow(row, a).isDone() }) {
 		hidden = h.lostAt(t, row, w)
 		for i := range hidden {
-			hidden[i].loss.cause = overran
+			if hidden[i].exists() { // a lost removal is a rival that stays in its row, and would pass for a cell that has come back
+				hidden[i].loss.cause = overran
+			}
 		}
 		return State{}, hidden
 	}

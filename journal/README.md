@@ -77,6 +77,8 @@ An entry describes the code as it was when written, with the paths of that time.
 
 ### Data and merges
 
+- [What keepers remember of collections for a written-off site](decisions/residue-of-dropped-lives.md)
+- [A blocked pop holds its job in its row](decisions/holds.md)
 - [A carried file is a merge that was cut short](decisions/carrying.md)
 - [A key's state](decisions/key-state.md)
 - [Backlog moves as named parcels, relayed before they are whole](decisions/parcels.md)
@@ -149,6 +151,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 ### Storage
 
+- [Room for a checkpoint, whatever a merge brings](decisions/room-for-a-checkpoint.md)
 - [The store's layout](decisions/store-layout.md)
 - [How the log reaches the disk](decisions/disk-log.md)
 - [Guards for a log's end, and a second parity](decisions/guards-and-second-parity.md)
@@ -165,6 +168,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 ### Ports and clients
 
+- [One path for every import](decisions/imports.md)
 - [The app port: one goroutine a connection, and writes that pass reads](decisions/app-port.md)
 - [HTTP through the app port, and TLS inside the socket](decisions/http-port.md)
 - [The Go client](decisions/go-client.md)
@@ -176,6 +180,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 ### Scale and speed
 
+- [How workers wait](decisions/workers-wait-in-lines.md)
 - [Three keepers a site, and caches that do not cache](decisions/keepers-and-caches.md)
 - [Leaves: a cache that misses its turn is its keepers' business](decisions/leaves.md)
 - [400 processes on one machine: why the mesh collapsed](decisions/scale.md)
@@ -258,6 +263,7 @@ By the name of the file.
 - [A detour repeats and skips the entries of a reader that has crossed a split](bugs/a-detour-repeats-a-crossing-readers-entries.md)
 - [After a thin link fails, a gateway shows writes that its site gets up to 2 s later](bugs/a-gateway-shows-what-it-only-relayed.md)
 - [Each return of the host's site made one more origin](bugs/a-handover-lost-a-log.md)
+- [A job's ID and its taking disagreed (2.2, the host's side)](bugs/a-jobs-id-and-its-taking-disagreed.md)
 - [An epoch that opened long after a meeting passed for part of the split](bugs/a-late-epoch-passed-for-the-splits.md)
 - [A link took a full queue for part of its path, and then lost half its packets](bugs/a-link-hid-a-full-queue.md)
 - [A parting held a working link to another site shut](bugs/a-parting-held-a-working-link-shut.md)
@@ -295,6 +301,7 @@ By the name of the file.
 - [A backup by a user who may read nearly all keys did not say what it lacked](bugs/backup-of-most-keys-said-nothing.md)
 - [A backup under a slow mesh clock lost its timed keys](bugs/backup-under-a-slow-clock-lost-keys.md)
 - [One bad byte in a log cost a keeper its sound parcels](bugs/bad-log-cost-sound-parcels.md)
+- [A pop with a count was refused for as long as its backlog lasted (2.8)](bugs/batch-pop-was-refused-for-good.md)
 - [The bed board took two beds for one click, and called an old count live](bugs/bed-board-lost-link.md)
 - [A restarted keeper waited for writes that were never saved](bugs/bequest-of-a-dropped-tail.md)
 - [A short break in a merge granted locks that the other side held](bugs/blip-in-a-merge-granted-locks.md)
@@ -308,11 +315,13 @@ By the name of the file.
 - [Bulk writes at the host's site sent the host to and fro](bugs/bulk-writes-unseated-the-host.md)
 - [A burst grew old in a slow app's socket, and the watch never said so](bugs/burst-aged-in-a-slow-readers-socket.md)
 - [A busy connection's slow pipeline counted twice after a kill](bugs/busy-connections-pipeline-counted-twice.md)
+- [A busy key's head grew until no node could read it (1.2, 1.3)](bugs/busy-head-grew-until-no-node-could-read-it.md)
 - [A busy node's subscribers lost confirmed messages](bugs/busy-node-lost-other-channels-messages.md)
 - [A subscriber with many patterns got no replies, and its node never stopped](bugs/busy-subscriber.md)
 - [A busy subscriber's commands went unanswered over TLS](bugs/busy-tls-subscriber.md)
 - [A cache that joined an island with no keeper served a value that it knew was old](bugs/cache-among-strays-served-old.md)
 - [A cache gave other values than its island until the heal](bugs/cache-differed-from-its-island.md)
+- [After a brief merge, a cache served values that its own island had replaced (4.4)](bugs/cache-forgot-its-side-after-a-brief-merge.md)
 - [A cache's MGET showed half of an MSET](bugs/cache-mixed-two-states.md)
 - [No cache took over from keepers whose disks were full](bugs/cache-never-took-over.md)
 - [On a cache, a pipeline that reads its own hash runs out of time](bugs/cache-refuses-a-pipeline-that-reads-its-hash.md)
@@ -348,11 +357,15 @@ By the name of the file.
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
 - [A closed connection's write undid its app's later script, move or removal](bugs/closed-write-undid-a-later-script.md)
 - [A test of closed clients failed now and then, for three reasons](bugs/closing-test-flaked-three-ways.md)
+- [After a cut merge, a collection existed and was empty (4.7)](bugs/collection-existed-with-no-member.md)
+- [Commands ran behind a closed client's blocked pop (2.10)](bugs/commands-ran-behind-a-closed-pop.md)
 - [A conflict kept both runs of an ID](bugs/conflict-kept-a-doubled-increment.md)
 - [Consumer groups outgrew a full store](bugs/consumer-groups-outgrew-a-full-store.md)
 - [An old copy of a folder answered for its original](bugs/copied-folder-answered-for-its-original.md)
+- [Copies of finished jobs filled disks, memory and the IDs (2.4)](bugs/copies-of-done-jobs-filled-the-mesh.md)
 - [A key that was copied in a merge showed half of a transfer](bugs/copy-in-a-merge-showed-half-a-transfer.md)
 - [A reader missed what was added to a copy that was put back](bugs/copy-reused-a-runs-numbers.md)
+- [A corrected clock dated new entries in the past](bugs/corrected-clock-dated-entries-in-the-past.md)
 - [A stock with many corrections hung every host](bugs/corrected-stock-hung-every-host.md)
 - [A correction went to the wrong value, or to none](bugs/correction-missed-its-value.md)
 - [A correction, or an expiry, rested on a state that a merge only passes through](bugs/correction-rested-on-a-passing-state.md)
@@ -368,11 +381,13 @@ By the name of the file.
 - [A split that cuts a merge short can swap one writer's entries](bugs/cut-merge-swaps-a-writers-entries.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
 - [A site that lost a thin link could not read its own collections](bugs/cut-site-refused-its-collections.md)
+- [Damage stopped a running node, or passed for a tear](bugs/damage-stopped-a-node-or-passed-for-a-tear.md)
 - [A damaged keeper went back beside a stale one](bugs/damaged-keeper-went-back.md)
 - [The dashboard's lists misled](bugs/dashboard-lists.md)
 - [A handshake that was long over held up an election](bugs/dead-handshake-held-up-an-election.md)
 - [The status said that all was well while a spare path was dead](bugs/dead-spare-path.md)
 - [A copy that had just exited unseated the host](bugs/dead-twin-unseated-the-host.md)
+- [One dead worker stopped all others on two queues (2.5)](bugs/dead-worker-stopped-two-queues.md)
 - [A deadline from a wrong guess outlived its clock](bugs/deadline-outlived-its-clock.md)
 - [After a cut merge, a `DEL` erased members that its island had never had](bugs/del-after-a-cut-merge-erased-unseen-members.md)
 - [After a cut merge, a `DEL` erased a stream's entries from the other side](bugs/del-after-a-cut-merge-erases-unseen-entries.md)
@@ -416,6 +431,7 @@ By the name of the file.
 - [A cache with a failed disk went back after a crash](bugs/failed-disk-forgot-what-was-shown.md)
 - [A cache with a failed disk refused its apps while any node was away](bugs/failed-disk-refused-its-apps.md)
 - [A failed trim of the history kept the disks full](bugs/failed-history-trim-filled-the-disks.md)
+- [A job of over 4 KiB was lost once it failed (2.8)](bugs/failed-job-did-not-fit-its-retry-set.md)
 - [A start that failed changed the password](bugs/failed-start-changed-the-password.md)
 - [An op that wrote nothing ended an expired row](bugs/failed-write-ended-an-expired-row.md)
 - [A new subscriber was told `stale` on a healthy node](bugs/false-stale-after-idle.md)
@@ -423,6 +439,7 @@ By the name of the file.
 - [A far site's clock trailed by half its round trip](bugs/far-clock-trailed.md)
 - [Flapping on a long path stopped a side for over 5 s](bugs/far-flapping.md)
 - [A floor over a minute ahead was ignored, and a guessed clock made floors](bugs/far-floors.md)
+- [A fast clock decided later splits](bugs/fast-clock-decided-later-splits.md)
 - [Two early records of a returning site paused another site's reads](bugs/fetched-records-paused-reads.md)
 - [Fetched rows filled the feed's way back](bugs/fetched-rows-filled-the-feed.md)
 - [Rows that a host fetched in a merge stopped other writes](bugs/fetches-filled-a-link-in-a-merge.md)
@@ -430,6 +447,7 @@ By the name of the file.
 - [A cache's retries waited behind a replay of almost nothing](bugs/few-held-writes.md)
 - [The file of a written-off site lost its collections](bugs/file-of-a-lost-site-lost-members.md)
 - [Finished exports refused the next](bugs/finished-exports-refused-the-next.md)
+- [A hash's first field stayed at a copy that had missed its freeing](bugs/first-field-outlived-its-freeing.md)
 - [Two kinds of first read missed the client's own write](bugs/first-watch-and-empty-token.md)
 - [The fixes cost the full-size drill its last spare processors](bugs/fixes-starved-the-full-size-drill.md)
 - [Flags given on a full disk were never remembered](bugs/flags-lost-on-a-full-disk.md)
@@ -439,6 +457,7 @@ By the name of the file.
 - [A flapping radio stopped the healthy side](bugs/flapping-path.md)
 - [A node below its floor could not read what it had just set](bugs/floor-refused-keys-set-since.md)
 - [A deleted user could flush the mesh](bugs/flush-after-a-revocation.md)
+- [A flush in a merge left the other side's keys](bugs/flush-in-a-merge-left-the-other-sides-keys.md)
 - [A flush never answered OK while a node was away](bugs/flush-never-answered-ok.md)
 - [A keeper with less memory than its folder needed crashed at each start](bugs/folder-larger-than-memory.md)
 - [After `atoll forget`, `MGET` showed half an `MSET`](bugs/forget-showed-half-an-mset.md)
@@ -449,6 +468,7 @@ By the name of the file.
 - [Reads miss a write whose holders are frozen (open)](bugs/frozen-holders.md)
 - [A full disk forgot a new password](bugs/full-disk-forgot-the-password.md)
 - [Full disks left sound nodes with no host](bugs/full-disk-no-host.md)
+- [A full disk undid a revocation (4.2)](bugs/full-disk-undid-a-revocation.md)
 - [With its disks full and a node away, an island refused every read](bugs/full-disks-and-an-absent-node-refused-reads.md)
 - [A gateway with a full disk stopped a merge](bugs/full-gateway-stopped-a-merge.md)
 - [Full islands ran a keeper out of memory](bugs/full-islands-ran-out-of-memory.md)
@@ -462,6 +482,7 @@ By the name of the file.
 - [The checker took a keeper that refused one key for a holder of its write](bugs/gated-read-proved-nothing.md)
 - [A small gateway ran out of memory on a parcel that it only passed on](bugs/gateway-held-a-whole-parcel.md)
 - [Go calls that waited for a connection ran past `RetryFor`](bugs/go-calls-outran-retryfor.md)
+- [The Go client dropped jobs (2.1, 2.11)](bugs/go-client-dropped-jobs.md)
 - [The Go client left a healthy node, and stayed on one that could not serve it](bugs/go-client-left-or-kept-the-wrong-node.md)
 - [A Go client with short deadlines never wrote again](bugs/go-deadline-renewed-its-floor.md)
 - [One write in doubt kept taking a Go client to a dead address](bugs/go-doubt-starved-calls.md)
@@ -494,6 +515,7 @@ By the name of the file.
 - [A hidden member's conflict vanished with its winner](bugs/hidden-conflict-vanished-with-its-winner.md)
 - [History aged while a node was away](bugs/history-aged-while-a-node-was-away.md)
 - [One failed read of the history ended the process](bugs/history-read-error.md)
+- [What a tester found in holds](bugs/holds-changed-other-merges.md)
 - [A hole in an old log passed for a lost end, and a lost parcel for nothing](bugs/hole-passed-for-a-lost-end.md)
 - [A request that came before the app port was served could crash the node](bugs/http-before-the-app-port.md)
 - [An HTTP reader that started from `$` never got an entry](bugs/http-cursor-from-now-never-moved.md)
@@ -507,11 +529,17 @@ By the name of the file.
 - [An ID with an expired run counted zero](bugs/id-with-an-expired-run-counted-zero.md)
 - [IDs alone made a store of one key full](bugs/ids-filled-the-store.md)
 - [An import blended two lists](bugs/import-blended-two-lists.md)
+- [An import deleted first, and then wrote nothing](bugs/import-deleted-before-it-wrote.md)
+- [An import made its server evict keys](bugs/import-made-its-server-evict.md)
 - [An import saved wrong keys and values from ordinary files](bugs/import-misreads.md)
+- [An import never ended, or ignored its rate](bugs/import-never-ended.md)
 - [An import passed with keys missing](bugs/import-passed-with-keys-missing.md)
 - [An import saved a cut last cell, and plain text added to UTF-16](bugs/import-saved-a-cut-cell.md)
 - [Import saved a row of column tags as a key](bugs/import-saved-column-tags.md)
+- [An import tore streams, moved groups on and prolonged deadlines](bugs/import-tore-streams-and-deadlines.md)
+- [An import copied the wrong data, or hid what it left out](bugs/import-trusted-the-wrong-data.md)
 - [An import of many hashes used up the island's IDs](bugs/import-used-up-the-ids.md)
+- [Imported lists were blended](bugs/imported-lists-were-blended.md)
 - [An uncertain SET beat its app's later increment](bugs/increment-after-doubt.md)
 - [An increment early in a merge missed the other side's writes](bugs/increment-in-a-merge.md)
 - [One app's increment was added to another's `SET`](bugs/increment-landed-on-another-apps-recount.md)
@@ -524,6 +552,8 @@ By the name of the file.
 - [After a restart, an island with no keeper refused the keys that it had written](bugs/keeperless-island-forgot-its-keys.md)
 - [Keepers differed over a group from before the upgrade](bugs/keepers-differed-over-an-upgraded-group.md)
 - [A list of changed keys left one out](bugs/key-list-left-out-a-key.md)
+- [A key of many islands closed every link (1.7)](bugs/key-of-many-islands-closed-every-link.md)
+- [A key that was a stream stopped every start (1.1)](bugs/key-that-was-a-stream-stopped-every-start.md)
 - [Keys deleted in a backup stayed in memory](bugs/keys-deleted-in-a-backup-stayed-in-memory.md)
 - [A deleted key that names written-off records is not freed (open)](bugs/keys-that-name-written-off-records-stay.md)
 - [A keeper that came back behind stopped the reads of its site's caches](bugs/lagging-keeper.md)
@@ -532,6 +562,7 @@ By the name of the file.
 - [Unread MGETs exhausted memory, and made other MGETs "too large"](bugs/large-replies.md)
 - [A cache refused for good what a keeper answered](bugs/large-states-on-a-cache.md)
 - [Large values kept a fast clock's deadline](bugs/large-values-kept-a-fast-clocks-deadline.md)
+- [The removal of a last member gave only `del` (2.13)](bugs/last-pop-gave-no-event.md)
 - [A torn or zeroed last sector cost a log its saved frames](bugs/last-sector-of-a-log.md)
 - [Sweeps in the last round of fixes](bugs/last-sweeps.md)
 - [Which late effects of an uncertain write are wrong](bugs/late-effects.md)
@@ -547,6 +578,7 @@ By the name of the file.
 - [A limited user's backup did not say that it left keys out](bugs/limited-backup-said-nothing.md)
 - [A link kept one root key for life, and a snapshot repeated its nonces](bugs/link-keys.md)
 - [Keys that were stolen once opened a link for life, and a snapshot could repeat nonces](bugs/links-kept-their-first-keys.md)
+- [A listed conflict vanished at a later merge (4.5)](bugs/listed-conflict-vanished-at-a-larger-merge.md)
 - [A listed loser left the history at a later merge](bugs/listed-loser-left-the-history.md)
 - [A member's conflict left the list](bugs/listed-member-left-the-list.md)
 - [An import or a restore never ended behind a thin link](bugs/load-on-a-thin-link.md)
@@ -566,8 +598,11 @@ By the name of the file.
 - [A DESTROY that lost still erased pending entries](bugs/losing-destroy-erased-pending-entries.md)
 - [A lost counter's conflict changed its version](bugs/lost-counters-conflict-changed-its-version.md)
 - [A copy with one bad byte called itself whole, and served the value from before](bugs/lost-frame-of-unknown-extent.md)
+- [A member's lost removal left the history](bugs/lost-removal-left-the-history.md)
+- [A lost write undid its session's next, despite IFLOST](bugs/lost-write-undid-the-next-despite-iflost.md)
 - [A backup of 200 users did not restore](bugs/many-users-did-not-restore.md)
 - [Many users kept two hosts after a heal](bugs/many-users-kept-two-hosts.md)
+- [Keepers differed for good after a fast clock](bugs/member-ranked-below-its-birth.md)
 - [A member's counts after an expiry did not add up](bugs/members-counts-after-an-expiry-did-not-add-up.md)
 - [A member's listed conflict vanished](bugs/members-listed-conflict-vanished.md)
 - [A mended radio was never used again beside a thin tunnel](bugs/mended-radio-never-used.md)
@@ -577,6 +612,8 @@ By the name of the file.
 - [A merge's percentage was false](bugs/merge-percentage-was-false.md)
 - [Rows that a merge brought in a gap of the events gave none](bugs/merged-entries-gave-no-event.md)
 - [Members that a merge brought gave no event](bugs/merged-members-gave-no-event.md)
+- [Merges took memory that no limit counted](bugs/merges-took-memory-that-no-limit-counted.md)
+- [The mesh filled its own disks, and stopped for good](bugs/mesh-filled-its-own-disks.md)
 - [A message was lost if its host had stamped it before the subscriber's node met that host](bugs/message-was-lost-before-its-host-was-met.md)
 - [A keeper's MGET read across a gap](bugs/mget-read-across-a-gap.md)
 - [MGET showed half an MSET in a merge, or for a whole split](bugs/mget-torn-in-a-merge-or-split.md)
@@ -596,6 +633,7 @@ By the name of the file.
 - [A new hub cut caches off from their keeper](bugs/new-hub-cut-off-a-keeper.md)
 - [A new blocked pop was refused after a doubt of its list](bugs/new-pop-was-refused-after-a-doubt.md)
 - [New addresses stopped a site's writes for 6 s](bugs/new-subnet-stopped-writes.md)
+- [The nil of a blocked pop ignored its ID (2.2)](bugs/nil-of-a-pop-ignored-its-id.md)
 - [With every node wiped, no tool pointed to `recover`](bugs/no-word-of-recover.md)
 - [Nodes gave different versions of a pinned key](bugs/nodes-differed-on-a-pinned-version.md)
 - [A host's crash cost a second more when the tree turned round](bugs/offer-lost-as-the-tree-turned.md)
@@ -606,6 +644,7 @@ By the name of the file.
 - [A horizon of an earlier release removed new losers](bugs/old-horizon-after-an-upgrade.md)
 - [In a half-upgraded mesh, the Go client called a saved transaction rejected](bugs/old-node-rejected-a-saved-transaction.md)
 - [In an upgrade, many users kept the old nodes from revoking a right](bugs/old-nodes-refused-revocations.md)
+- [Old notes of IDs were misread after an upgrade (3.5)](bugs/old-notes-of-ids-were-misread.md)
 - [Old reads after a brief or one-sided meeting](bugs/old-reads-after-a-brief-meeting.md)
 - [The old secret went on working after a change](bugs/old-secret-remembered.md)
 - [A merge took back half of a run, and a repeat answered for the wrong one](bugs/once-kept-half-a-run.md)
@@ -618,6 +657,7 @@ By the name of the file.
 - [One write that could never run got its pipeline refused](bugs/one-bad-write-refused-its-pipeline.md)
 - [One cache refused reads through a merge](bugs/one-cache-refuses-through-a-merge.md)
 - [A new node never heard of absent ones](bugs/one-directory.md)
+- [One job woke every worker, and a burst passed the early ones (2.11)](bugs/one-job-woke-every-worker.md)
 - [One pause of the leaders stopped writes for over 5 s](bugs/one-pause-two-waits.md)
 - [One node with a short age removed history for all](bugs/one-short-age-removed-history.md)
 - [One node sent all the beacons, and hid its island from those out of its range](bugs/one-speaker-hid-its-island.md)
@@ -640,6 +680,7 @@ By the name of the file.
 - [Overwriting many expired members listed their old values](bugs/overwriting-expired-members-listed-them.md)
 - [A host that owed a backlog changed its view in every pass](bugs/owing-host-flooded-adverts.md)
 - [Atoll's own commands ignored the categories of types](bugs/own-commands-escaped-categories.md)
+- [A script or transaction kept its pop at one of Atoll's own errors (2.6)](bugs/own-refusal-kept-a-scripts-pop.md)
 - [A parcel was built twice](bugs/parcel-built-twice.md)
 - [A node with no whole copy brought the end of a log, and `MGET` read across the gap](bugs/partial-log-tore-a-read.md)
 - [A parting closed links that worked](bugs/parting-closed-sound-links.md)
@@ -650,6 +691,7 @@ By the name of the file.
 - [A site that paused with its host served a deleted user](bugs/paused-site-served-a-deleted-user.md)
 - [A paused virtual machine serves on its old proof](bugs/paused-virtual-machine.md)
 - [A cache's PEEK gave too low an age](bugs/peek-age-too-low.md)
+- [`+atoll.peek` read collections that its user was forbidden (4.1)](bugs/peek-by-name-read-collections.md)
 - [A site that had fallen behind called its old values fresh](bugs/peek-hid-a-sites-lag.md)
 - [A pending entry was shown as deleted in a merge](bugs/pending-entry-was-shown-as-deleted.md)
 - [An uncertain change of deadline took its pin's, though that was out of date](bugs/pin-revived-a-deadline.md)
@@ -662,14 +704,18 @@ By the name of the file.
 - [A polite stop took over 5 s, or stayed standby](bugs/polite-stop-overran.md)
 - [An app that polled its watch fell ever further behind](bugs/polled-watch-fell-behind.md)
 - [A write on one connection replaced a later one on another](bugs/pool-order.md)
+- [In a merge, a pop gave a job ahead of its record (2.7)](bugs/pop-gave-a-job-ahead-of-its-record.md)
 - [A pop under an ID gave its job to two workers](bugs/pop-under-an-id-ran-twice.md)
+- [A pop under an ID kept its job out of the list (2.1, 2.2)](bugs/pop-under-an-id-was-not-released.md)
 - [A job that was popped in a split was popped again in the merge](bugs/popped-job-returned-in-a-merge.md)
+- [`ATOLL.POPPED` left jobs out, and listed finished ones (2.9, the host's side)](bugs/popped-list-was-cut-short.md)
 - [A write that a proxy held for 50 ms lost its app's next](bugs/proxy-brief-hold-lost-a-value.md)
 - [A write that a proxy held replaced its app's next](bugs/proxy-held-write.md)
 - [Publishers stalled a node with many subscribers or patterns](bugs/publishers-stalled-their-subscribers-node.md)
 - [Pipelined transactions lost their messages, and the Go client's could hold none](bugs/publishing-transactions-lost-messages.md)
 - [A push gave too short a length in a merge](bugs/push-gave-a-short-length-in-a-merge.md)
 - [A job that was put back ran twice in one island](bugs/put-back-job-ran-twice.md)
+- [Putting a job back undid confirmed writes (2.3)](bugs/put-back-job-undid-other-writes.md)
 - [A pop that was put back forgot its next doubt](bugs/put-back-pop-forgot-its-doubt.md)
 - [Messages that waited for a link crossed a split at its heal](bugs/queued-messages-crossed-a-split.md)
 - [A quiet keeper with many hashes froze every two minutes](bugs/quiet-keeper-froze-for-a-collection.md)
@@ -684,10 +730,12 @@ By the name of the file.
 - [/readyz said 200 while a stopping node refused every read](bugs/ready-while-stopping.md)
 - [A stuck modem, a lossy radio and a rejoin by satellite](bugs/real-links.md)
 - [A rebooted site stripped a renewed hash](bugs/rebooted-site-stripped-a-renewed-hash.md)
+- [A job's receipt did not wait for its worker, and a stop dropped it (2.9)](bugs/receipt-did-not-wait-for-the-worker.md)
 - [ATOLL.RECEIPT named the epoch of a refused write](bugs/receipt-of-refusal.md)
 - [A client that reconnected missed its own write](bugs/reconnect-missed-own-write.md)
 - [Records stayed young beside their standby](bugs/records-stayed-young-beside-their-standby.md)
 - [`atoll recover` refused a folder that runs with `--copy-of`](bugs/recover-refused-a-copy.md)
+- [A recovered mesh took a returning keeper's keys for freed ones](bugs/recovered-mesh-dropped-a-returning-keepers-keys.md)
 - [A recovery was noticed too early, too often, or overruled](bugs/recovery-noticed-wrongly.md)
 - [A recovered mesh took absent writes for lost ones](bugs/recovery-wrote-off-absent-writes.md)
 - [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
@@ -695,6 +743,7 @@ By the name of the file.
 - [A relay discarded writes that had already been sent again](bugs/relay-discarded-a-resend.md)
 - [A collection that was made again often forgot its changes of deadline](bugs/remade-collection-forgot-its-deadlines.md)
 - [A remembered password beat the environment's](bugs/remembered-password-beat-the-environment.md)
+- [A restarted keeper refused its apps once a site rejoined](bugs/reminder-barred-a-sound-keeper.md)
 - [A removal took the deadline off a set that was made anew](bugs/removal-took-a-new-sets-deadline.md)
 - [A removed entry held up the runs that followed it](bugs/removed-entry-held-up-later-runs.md)
 - [A removed member came back in a merge](bugs/removed-member-returned-in-a-merge.md)
@@ -709,7 +758,9 @@ By the name of the file.
 - [A renewed hash came back without a field](bugs/renewed-hash-came-back-without-a-field.md)
 - [A renewed member's count has needless conflicts](bugs/renewed-members-count-has-needless-conflicts.md)
 - [A renewed stream's reader got its entries again (partly open)](bugs/renewed-stream-repeated-its-entries.md)
+- [A repeat confirmed a write that the same connection could not read](bugs/repeat-confirmed-what-its-keeper-lacked.md)
 - [A repeat under an ID gave an error for its `PUBLISH`](bugs/repeat-gave-an-error-for-its-publish.md)
+- [A repeat under an ID ran twice just after a heal (4.3)](bugs/repeat-ran-twice-after-a-heal.md)
 - [In a merge over a thin link, repeated answers and backlog shut out a site's writes](bugs/repeated-answers-filled-a-thin-link.md)
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
 - [A repeated take blocked the take behind it](bugs/repeated-take-blocked-its-pipeline.md)
@@ -718,6 +769,7 @@ By the name of the file.
 - [A replayed "gone" ended a link](bugs/replayed-gone.md)
 - [A refusal began with two dashes](bugs/reply-began-twice.md)
 - [A request that no node could decode closed links](bugs/request-that-no-node-could-decode.md)
+- [A write that lost to a freed delete stayed the value on its own site](bugs/rescue-did-not-end-a-written-off-write.md)
 - [The rescue failed on a node's own LAN address](bugs/rescue-on-own-address.md)
 - [A resend counted twice after its node was killed](bugs/resend-after-a-kill.md)
 - [An increment counted twice if its connection broke within 0.6 s](bugs/resend-after-a-quick-break.md)
@@ -743,16 +795,19 @@ By the name of the file.
 - [No backup could be restored once every keeper's disk was gone](bugs/restore-after-all-keepers-lost.md)
 - [A restore counted a stock that it left alone as written](bugs/restore-counted-a-stock-as-written.md)
 - [A restore dropped conflicts](bugs/restore-dropped-conflicts.md)
+- [A restore failed after the recovery of a damaged folder](bugs/restore-failed-after-recovering-a-damaged-folder.md)
 - [A restore gave a live group the place of a destroyed one](bugs/restore-gave-a-group-a-destroyed-ones-place.md)
 - [A restore listed a dismissed counter again (partly open)](bugs/restore-listed-a-grown-counter-again.md)
 - [A plain restore made a group with no round skip entries](bugs/restore-made-an-old-group-skip.md)
 - [A restore gave every node one node's password](bugs/restore-pinned-a-password.md)
+- [A restore repeated entries to a reader](bugs/restore-repeated-entries-to-a-reader.md)
 - [A restore lists a dismissed counter again (partly open)](bugs/restore-revived-a-dismissed-counter.md)
 - [A restored collection kept a later deadline, and vanished](bugs/restored-collection-kept-a-later-deadline.md)
 - [A restored conflict lost its node's name](bugs/restored-conflict-lost-its-node.md)
 - [A restored delivery was swept away before its group came](bugs/restored-delivery-was-swept-before-its-group.md)
 - [Restored entries lost to an earlier trim](bugs/restored-entries-lost-to-an-earlier-trim.md)
 - [A restored stock counted twice](bugs/restored-stocks-counted-twice.md)
+- [A restored user gained every command that was newer than its backup (4.1)](bugs/restored-user-gained-new-commands.md)
 - [A restored user regained a right that a merge had denied](bugs/restored-user-regained-a-revoked-right.md)
 - [Retiring a keeper stranded its shares](bugs/retired-keeper-stranded-its-shares.md)
 - [Retiring nodes by the manual lost writes](bugs/retiring-loses-writes.md)
@@ -767,6 +822,7 @@ By the name of the file.
 - [A hidden row was never tidied](bugs/row-was-never-tidied.md)
 - [A rule with no effect got `OK`](bugs/rule-with-no-effect.md)
 - [A break that a satellite bridges between two small nodes gave a second host](bugs/satellite-bridge-gave-two-hosts.md)
+- [A saved transaction that published said `TRYAGAIN`](bugs/saved-transaction-said-tryagain.md)
 - [A scan listed the reserved key of a row](bugs/scan-listed-a-rows-key.md)
 - [A listing never ended when its pages went to different nodes](bugs/scan-never-ended.md)
 - [Many scans through a cache deposed its keepers](bugs/scans-deposed-keepers.md)
@@ -777,6 +833,7 @@ By the name of the file.
 - [Scripts shared one TIME](bugs/scripts-shared-one-time.md)
 - [A second break hid the end of the first](bugs/second-break-hid-the-end-of-the-first.md)
 - [A side elected a host before its split was real](bugs/second-host-before-a-real-split.md)
+- [A second import passed half a stream](bugs/second-import-passed-half-a-stream.md)
 - [A second loser erased a field's conflict](bugs/second-loser-erased-a-fields-conflict.md)
 - [A second `MSET` hid that a site lacked the first](bugs/second-mset-hid-the-first.md)
 - [A second password dropped each node's own](bugs/second-password-dropped-the-own.md)
@@ -816,6 +873,7 @@ By the name of the file.
 - [A slow merge stopped every key at a healthy site](bugs/slow-merge-stopped-every-key.md)
 - [A dead name server, and a mesh that was founded anew](bugs/slow-names-and-a-new-founding.md)
 - [A slow reader's watched values grew old, and it was never told](bugs/slow-reader-was-never-told.md)
+- [Small faults of rights and input (4.14)](bugs/small-faults-of-rights-and-input.md)
 - [Five smaller findings of the last audit](bugs/small-findings-of-the-last-audit.md)
 - [A small relay filled the store, and the status was wrong about outgrown nodes](bugs/small-relay-filled-the-store.md)
 - [Small increments of a score did not add up](bugs/small-score-increments-did-not-add-up.md)
@@ -823,6 +881,7 @@ By the name of the file.
 - [A backup on a restarted cache lacked the other side's writes](bugs/snapshot-before-a-merge.md)
 - [A node on a disk snapshot vouched for what its folder had since done](bugs/snapshot-vouched-for-lost-state.md)
 - [A put that a solo node had saved ran again in another island](bugs/solo-put-was-spent-twice.md)
+- [Saved writes stayed in a log that 0.6.0 had set aside](bugs/sound-log-was-set-aside.md)
 - [A closing client's `DEL` beat another island's adds, or was refused](bugs/spared-del-beat-unseen-adds.md)
 - [A plain split made writes wait over 5 s at 400 nodes](bugs/split-wait-outlasted-held-writes.md)
 - [A split just after a handover was waited out twice](bugs/split-waited-out-twice.md)
@@ -853,6 +912,7 @@ By the name of the file.
 - [In a merge, commands on a stream missed the app's own entries and group](bugs/stream-commands-missed-own-entries.md)
 - [Two tests of long input failed under the race detector](bugs/stream-tests-under-the-race-detector.md)
 - [A stream was joined under a head that had expired](bugs/stream-was-joined-under-an-expired-head.md)
+- [In a merge, a stream went back on its own command's answer](bugs/stream-went-back-on-rows-only-read.md)
 - [A stream's deadline did not move with the others](bugs/streams-deadline-ignored-the-clock.md)
 - [A string's `DEL` beat later adds to a set](bugs/strings-del-beat-later-adds.md)
 - [A pipeline of subscriptions was answered late](bugs/subscribe-pipeline-late.md)
@@ -880,6 +940,7 @@ By the name of the file.
 - [A token let guesses of a given secret be tested](bugs/token-tests-a-given-secret.md)
 - [Tokens outgrow their limit after thousands of standby crashes](bugs/tokens-outgrow-their-limit.md)
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
+- [Four tools hung, failed or misled on plain use (parts of 3.9 and 3.10)](bugs/tools-hung-or-misled-on-plain-use.md)
 - [Five misleading tools that a new operator still found](bugs/tools-that-still-misled.md)
 - [After a cut merge, a transfer's totals can show half of another (open)](bugs/totals-show-half-a-transfer.md)
 - [One transaction deposed host after host](bugs/transaction-deposed-the-host.md)
@@ -898,6 +959,7 @@ By the name of the file.
 - [An uncertain EXPIRE ended its session's later members](bugs/uncertain-expire-ended-later-members.md)
 - [An uncertain command on a consumer group undid its session's later one](bugs/uncertain-group-command-undid-a-later-one.md)
 - [An uncertain pop or `DEL` spoilt a member's later increment](bugs/uncertain-removal-beat-later-member-increment.md)
+- [An uncertain SET left half a hash](bugs/uncertain-set-left-half-a-hash.md)
 - [An uncertain `SET` that lost still restarted a field's count](bugs/uncertain-set-restarted-a-fields-count.md)
 - [An uncertain change of type undid its session's later deadline](bugs/uncertain-type-undid-a-later-deadline.md)
 - [An uncertain collection, or a short-lived value, ended its session's later count](bugs/uncertain-write-ended-a-later-count.md)
@@ -925,16 +987,20 @@ By the name of the file.
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
 - [`init` accepted a well-known phrase as the secret](bugs/well-known-secret.md)
 - [What a million of the explorer's histories found](bugs/what-a-million-histories-found.md)
+- [What a tester of the new import found](bugs/what-a-tester-of-the-new-import-found.md)
 - [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
 - [A woken node served `default` after it was turned off](bugs/woken-node-served-default.md)
 - [A watch went back, and an ID ran twice, in a merge behind a thin link](bugs/word-of-a-write-took-a-watch-back.md)
 - [A write after an expiry erased a renewed member](bugs/write-after-an-expiry-erased-a-renewed-member.md)
 - [A write just after an uncertain one beat another island's later write](bugs/write-after-doubt-beat-a-later-one.md)
 - [After a thin link failed, a write built on an older row than its app had seen](bugs/write-built-on-an-older-row.md)
+- [A moved session's write was never answered (4.6)](bugs/write-hung-between-two-waits.md)
 - [A write listed a member that had come back](bugs/write-listed-a-member-that-had-come-back.md)
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
 - [A transaction that wrote its keys showed half of a transfer](bugs/writing-transaction-showed-half-a-transfer.md)
 - [A written-off site's edit joins a later hash of that name](bugs/written-off-edit-joins-a-remade-hash.md)
+- [A written-off site's members never met what had been freed](bugs/written-off-members-merged-by-other-rules.md)
+- [A written-off site's renewed collection vanished](bugs/written-off-renewal-lost-its-members.md)
 - [A written-off site erased the other sites' new increments](bugs/written-off-site-erased-new-increments.md)
 - [A written-off site lowered the versions of missing keys](bugs/written-off-site-lowered-versions.md)
 - [A written-off site's fields vanished in a carried merge](bugs/written-off-sites-fields-vanished-by-file.md)

@@ -35,7 +35,7 @@ func (g *Gauge) diskBudget(size int64) replica.Budget {
 		return replica.Unlimited
 	}
 	next := g.plan(size)
-	b := replica.Budget{Parts: next.parts, Compress: g.tight(size), Cramped: d.Free < next.need(), MayRewrite: g.ownsDisk(),
+	b := replica.Budget{Parts: next.parts, PartsAtNeed: g.partCount(), Compress: g.tight(size), Cramped: d.Free < next.need(), MayRewrite: g.ownsDisk(),
 		Free: d.Free - reserve(d)/4, Reserve: reserve(d) / 2, Trim: max(1, d.Free-next.need()-margin(d)/2), Parcel: g.parcelRoom(size)}
 	switch {
 	case b.Cramped && g.crowdedOut(size):
@@ -67,7 +67,7 @@ func (p plan) logRoom(free int64) int64 { return max((free-p.byFiles)/2, free-p.
 
 func (g *Gauge) plan(size int64) plan {
 	parts := g.partCount()
-	if !g.tight(size) || g.files.Parts == 0 && g.largestCheckpoint(size) < 2*parities(parts) {
+	if !g.tight(size) || g.files.PoorParts || g.files.Parts == 0 && g.largestCheckpoint(size) < 2*parities(parts) {
 		parts = 0
 	}
 	return g.planIn(parts, size)
@@ -128,7 +128,8 @@ func (g *Gauge) crowdedOut(size int64) bool {
 // slack is the room that a checkpoint in parts, of this size, leaves for logs and for its successor's growth.
 func (g *Gauge) slack(checkpoint int64) int64 {
 	parts := g.partCount()
-	return g.disk.Usable() - checkpoint - parities(parts) - onePart(checkpoint, parts) - min(g.Notes, checkpoint)
+	files := int64(parts) * disk.FileBytes(checkpoint/int64(parts))
+	return g.disk.Usable() - files - onePart(checkpoint, parts) - min(g.Notes, checkpoint)
 }
 
 // parcelRoom charges a parcel twice, since its file stays until the checkpoint has all that it brings. One that is to be rewritten counts once.
@@ -138,7 +139,10 @@ func (g *Gauge) parcelRoom(size int64) (room replica.ParcelRoom) {
 	inOneFile := (d.Free - g.planIn(0, size).need() - reserve(d)) / 2
 	room.Now = max(inOneFile, times(2, d.Free-g.planIn(parts, size).need()-reserve(d)))
 	if room.Now = max(room.Now, min(d.Free/4, grain)); g.checkpointHelps(size) { // a small one is no more than a log takes
-		room.AfterCheckpoint = times(2, g.slack(g.nextCheckpoint(size)+g.Unsealed)-reserve(d)*5/4)
+		next := g.nextCheckpoint(size) + g.Unsealed
+		if room.AfterCheckpoint = times(2, g.slack(next)-reserve(d)*5/4); g.files.PoorParts {
+			room.AfterCheckpoint = (d.Usable() - 2*next - reserve(d)*5/4) / 2
+		}
 	}
 	if g.ownsDisk() && g.keepers >= 2 {
 		room.ByRewrite = min(d.Free-reserve(d), times(1, g.slack(g.largestCheckpoint(size))-reserve(d)))

@@ -44,7 +44,10 @@ func (g *Gauge) Wrote(files replica.Files, size int64) {
 	case cramped, keys > g.checkpointLimit() && d.Checkpoint > g.checkpointLimit()/10*9:
 		g.own.Disk = takesNoValues
 	default:
-		g.own.Disk = settle(g.own.Disk, g.diskLimit(size))
+		limit := g.diskLimit(size)
+		if g.own.Disk = settle(g.own.Disk, limit); limit < grain { // history can fill a disk beside a store of less than that
+			g.own.Disk = limit
+		}
 	}
 }
 
@@ -96,8 +99,8 @@ func (g *Gauge) diskIsTooSmall(size int64) bool {
 	return d.Total > 0 && relieved && (filled || g.MergeWaits(size) != "") || g.noDisk && g.largest >= g.own.Disk
 }
 
-// roomier reports whether a disk with this limit is clearly larger. Equal disks fill together, though a merge reaches one first.
-func (g *Gauge) roomier(limit, size int64) bool { return limit/5*4 > g.diskLimit(size) }
+// roomier reports whether a disk with this limit is clearly larger. Equal disks fill together, though one is first, and adverts trail.
+func (g *Gauge) roomier(limit, size int64) bool { return limit/5*4-4*grain > g.diskLimit(size) }
 
 // Outdone reports whether another keeper would make the better host for a merge that waits here.
 func (g *Gauge) Outdone(size int64) bool {

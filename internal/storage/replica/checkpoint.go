@@ -48,21 +48,23 @@ type pile struct {
 }
 
 type checkpointState struct {
-	phase      phase
-	number     uint64 // of the checkpoint under way, and of its first log
-	pile       pile
-	replaced   pile  // the part of pile that the checkpoint under way replaces
-	limit      int64 // of pile.bytes
-	unsealed   int64 // bytes of history in memory, at the last mark
-	prune      bool  // the history had entries to remove then
-	kept       int64 // of its file, about the most that a pruned copy would have
-	saved      int64 // see Files
-	files      Files
-	parts      int // of the last checkpoint
-	cramped    crampedState
-	pruneRetry backoff
-	asked      bool // see AskCheckpoint
-	retry      backoff
+	phase       phase
+	number      uint64 // of the checkpoint under way, and of its first log
+	pile        pile
+	replaced    pile  // the part of pile that the checkpoint under way replaces
+	limit       int64 // of pile.bytes
+	unsealed    int64 // bytes of history in memory, at the last mark
+	prune       bool  // the history had entries to remove then
+	kept        int64 // of its file, about the most that a pruned copy would have
+	saved       int64 // see Files
+	files       Files
+	parts       int   // of the last checkpoint
+	poorParts   bool  // see Files
+	parcelBytes int64 // joined since it began
+	cramped     crampedState
+	pruneRetry  backoff
+	asked       bool // see AskCheckpoint
+	retry       backoff
 
 	// The files before its first log and this parcel have no other records than these.
 	heldAtRotation   frontier.Frontier
@@ -145,7 +147,7 @@ type shape struct {
 
 // nextShape keeps the number of parts, since each must replace one with the same keys.
 func (r *Replica) nextShape() shape {
-	if c := &r.checkpoint.cramped; c.rewriting { // the budget goes by files that have gone
+	if c := &r.checkpoint.cramped; c.rewriting || r.mustMeasure() {
 		return c.shape
 	}
 	if r.budget.Parts == 0 {
@@ -156,11 +158,11 @@ func (r *Replica) nextShape() shape {
 
 func (r *Replica) writeCheckpoint(now time.Duration) {
 	c, on := &r.checkpoint, r.lanes[CheckpointLane]
-	if r.Files(); r.budget.Cramped && !c.cramped.rewriting {
-		r.log.most = r.logBytes() + r.spareBeside()/2
+	if r.Files(); r.mustMeasure() && !c.cramped.rewriting {
+		r.log.most = min(r.log.most, r.logBytes()+r.spareBeside()/2)
 	}
 	c.phase = writing
-	shape, hadParts := r.nextShape(), c.parts > 0
+	shape, hadParts, parcelBytes := r.nextShape(), c.parts > 0, c.parcelBytes
 	logsGoFirst := c.cramped.rewriting && c.cramped.covered.Covers(c.heldAtRotation)
 	number, firstParcel, bad := c.number, r.parcels.firstUnjoined(), c.bad
 	// Pruning copies the history to a new file, which also saves one that is lost but still open.
@@ -197,7 +199,7 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 		return cmp.Or(r.folder.Sweep(number, firstParcel, r.history.first(number), bad), r.folder.RemoveParts(shape.parts), r.cfg.FS.SyncDir())
 	}, func(now time.Duration, err error) {
 		if c.phase, c.cramped.measuredUntil = resting, 0; written {
-			c.parts = shape.parts
+			c.parts, c.parcelBytes = shape.parts, c.parcelBytes-parcelBytes
 		}
 		if prune && !sealed {
 			r.history = before

@@ -16,34 +16,26 @@ import (
 //  2. The last checkpoint and the joined parcels go. On a full disk that makes room for the new log, which opens with the tail.
 //  3. The earlier logs go, and the checkpoint is written. A crash before its end shows as damage.
 
-// measureEvery is how long a measure is good for.
-const measureEvery = 5 * time.Second
-
 // firstWithRoom is a format version. Earlier releases could fill a disk with their own files.
 const firstWithRoom = 9
 
 type crampedState struct {
 	dryRun
+	logs          int64 // as they were then
 	measuredUntil time.Duration
 	// covered is what other disks have vouched for, from step 2 until the checkpoint is durable.
 	covered   frontier.Frontier
 	rewriting bool
+	// stuck says that the last measure did not fit, so that the log has nothing to wait for.
+	stuck bool
 	// inherited says that the files were written by an earlier release, and that no parcel has come since.
 	inherited bool
-}
-
-// A dryRun is what a measure found.
-type dryRun struct {
-	shape  shape
-	total  int64 // of the checkpoint's files
-	beside int64 // the most that they take beyond the present ones
-	logs   int64 // as they were then
 }
 
 // awaitsMeasure reports whether the checkpoint under way is not known to fit.
 func (r *Replica) awaitsMeasure(now time.Duration) bool {
 	c := &r.checkpoint.cramped
-	return r.budget.Cramped && !c.rewriting && (now >= c.measuredUntil || r.spareBeside() < 0)
+	return r.mustMeasure() && !c.rewriting && (now >= c.measuredUntil || r.spareBeside() < 0)
 }
 
 // spareBeside is the room that the measured checkpoint leaves. It may have grown by all that was logged since.
@@ -54,11 +46,16 @@ func (r *Replica) spareBeside() int64 {
 
 // spareInPlace is the same for a rewrite.
 func (r *Replica) spareInPlace() int64 {
+	c := &r.checkpoint.cramped
+	return r.roomInPlace() - c.total - max(0, r.logBytes()-c.logs)
+}
+
+func (r *Replica) roomInPlace() int64 {
 	c, replaced := &r.checkpoint, r.checkpoint.pile.bytes
 	if c.phase == rotated {
 		replaced = c.replaced.bytes
 	}
-	return r.budget.Free + r.folder.Inventory.Bytes(disk.Checkpoint, disk.Part) + replaced - c.cramped.total - max(0, r.logBytes()-c.cramped.logs)
+	return r.budget.Free + r.folder.Inventory.Bytes(disk.Checkpoint, disk.Part) + replaced
 }
 
 // awaitsRewrite reports whether the checkpoint has come as far as it can without one.
@@ -70,35 +67,13 @@ func (r *Replica) awaitsRewrite() bool {
 func (r *Replica) stepCramped(now time.Duration) {
 	c := &r.checkpoint
 	switch {
-	case !r.awaitsRewrite() || !r.awaitsMeasure(now) || now < c.cramped.measuredUntil || r.awaitsJoin():
+	case !r.awaitsRewrite() || !r.awaitsMeasure(now) || now < c.cramped.measuredUntil:
+	case r.canJoin() || r.awaitsJoin() && !r.awaitsRoom(): // a parcel may need the batches of a log that waits
 	case c.phase == rotated && c.pile.bytes-c.replaced.bytes > max(c.replaced.bytes/8, r.budget.Soon): // it should replace these too
 		c.phase = wanted
 	default:
 		r.measureCheckpoint()
 	}
-}
-
-func (r *Replica) measureCheckpoint() {
-	found := dryRun{shape: r.nextShape(), logs: r.logBytes()}
-	var largestPart int64
-	count := func(source disk.Source) (bytes int64) {
-		_, _ = source(func(chunk []byte) error { bytes += int64(len(chunk)); return nil }) // only emit can fail it
-		bytes = disk.FileBytes(bytes)
-		found.total += bytes
-		return bytes
-	}
-	r.run(CheckpointLane, func() error {
-		own := count(r.export(found.shape, func(name disk.Name, source disk.Source) error {
-			bytes, old := count(source), r.folder.Inventory.Size(name)
-			found.beside, largestPart = found.beside+max(0, bytes-old), max(largestPart, min(bytes, old))
-			return nil
-		}))
-		found.beside += own + largestPart
-		return nil
-	}, func(now time.Duration, _ error) {
-		r.cfg.Log.Debug("measured a checkpoint", "bytes", found.total, "beside", found.beside, "free", r.budget.Free)
-		r.checkpoint.cramped.dryRun, r.checkpoint.cramped.measuredUntil = found, now+measureEvery
-	})
 }
 
 // NeedsCover reports whether a rewrite waits only for so many other disks to have some records.

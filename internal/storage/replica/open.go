@@ -153,6 +153,7 @@ func (r *Replica) adopt(p *replay, files map[disk.Kind][]uint64) {
 		r.log.unnoted = unnoted{orphans: p.guessed, joins: 1}
 	}
 	r.checkpoint = checkpointState{pile: p.pile, repair: len(p.faults) > 0, bad: p.bad, parts: len(p.parts.known), cramped: crampedState{inherited: p.inherited}}
+	r.checkpoint.parcelBytes = p.parcelBytes
 	r.setLimit(p.checkpoint, p.checkpointBytes)
 }
 

@@ -153,6 +153,7 @@ func (r *Replica) joinParcel() {
 		r.didShow(p.Gives)
 		r.checkpoint.pile.bytes += p.size
 		r.checkpoint.pile.files++
+		r.checkpoint.parcelBytes += p.size
 		r.checkpoint.cramped.measuredUntil = 0
 		r.files.metaVersion++ // only the ledger or a note can tell if the file goes missing
 		r.log.unnoted.joins++

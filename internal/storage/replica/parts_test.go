@@ -67,6 +67,39 @@ func TestACheckpointInPartsNeedsNoSecondCopy(t *testing.T) {
 	newRig(t, g.fs.Synced(), g.history, 0).wantKept(g)
 }
 
+func TestKeysThatCompressOnlySideBySideStayInOneFile(t *testing.T) {
+	for _, inParcel := range []bool{false, true} {
+		g, _ := start(t, 0)
+		g.budget.Parts = 16
+		if inParcel {
+			g.addAll(history{g.write(1, record.Op{Key: []byte("first")})})
+			g.checkpointNow()
+		}
+		var ops []record.Op
+		for notice := range 200 {
+			text := make([]byte, 1000)
+			for i := range text {
+				text[i] = byte(g.random.Uint32())
+			}
+			for crew := range 20 {
+				ops = append(ops, record.Op{Key: fmt.Append(nil, "inbox:", crew, ":", notice), Value: text})
+			}
+		}
+		if b := g.write(1, ops...); inParcel {
+			g.AddParcel(g.now, g.history.parcel(1, 2))
+			g.wait(0)
+		} else {
+			g.addAll(history{b})
+		}
+		g.budget.Free = 1 << 20
+		g.fs.SetCapacity(g.fs.Used() + g.budget.Free)
+		if g.checkpointNow(); g.checkpoint.retry.failing() || g.count(disk.Checkpoint) != 1 || g.count(disk.Part) > 0 || !g.Files().PoorParts {
+			t.Errorf("in a parcel %v: it has %+v", inParcel, g.Files())
+		}
+		newRig(t, g.fs.Synced(), g.history, 0).wantKept(g)
+	}
+}
+
 func TestAPartThatIsMissingOrOldIsDamage(t *testing.T) {
 	g, h := start(t, 40)
 	g.budget.Parts = 3

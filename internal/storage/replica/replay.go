@@ -33,6 +33,7 @@ type replay struct {
 	checkpointSeen  frontier.Frontier
 	parts           foundParts
 	salvaged        salvage
+	parcelBytes     int64
 	inherited       bool              // see crampedState
 	stoodIn         frontier.Frontier // see standIn
 
@@ -289,7 +290,7 @@ func (p *replay) readParcels() error {
 				return err
 			}
 			if p.held.Covers(file.Gives) {
-				p.pile.bytes += file.Size
+				p.pile.bytes, p.parcelBytes = p.pile.bytes+file.Size, p.parcelBytes+file.Size
 			} else {
 				unmet, shown = append(unmet, name), shown || len(p.faults) > 0 || p.ledger.held.Covers(file.Gives)
 			}

@@ -33,6 +33,8 @@ type Budget struct {
 	// Compress says that checkpoints must be compressed, whatever that costs. Parts is how many a new one has, or 0 for one file.
 	Compress bool
 	Parts    int
+	// PartsAtNeed is for one that does not fit in one file.
+	PartsAtNeed int
 	// Cramped says that the next checkpoint may not fit in Free. With MayRewrite it may take the place of the old files, if it leaves Reserve.
 	Cramped, MayRewrite bool
 	Free, Reserve       int64
@@ -48,7 +50,7 @@ type ParcelRoom struct {
 }
 
 // Unlimited is the Budget until another is set.
-var Unlimited = Budget{Soon: math.MaxInt64, Most: math.MaxInt64, Trim: math.MaxInt64, Parcel: ParcelRoom{Now: math.MaxInt64}, Memory: math.MaxInt64}
+var Unlimited = Budget{Free: math.MaxInt64 / 2, Soon: math.MaxInt64, Most: math.MaxInt64, Trim: math.MaxInt64, Parcel: ParcelRoom{Now: math.MaxInt64}, Memory: math.MaxInt64}
 
 // SetBudget holds until the next call.
 func (r *Replica) SetBudget(b Budget) {
@@ -68,6 +70,8 @@ type Files struct {
 	Parts               int
 	InParts             int64 // of Checkpoint
 	Unjoined            int64 // of Logs: parcels that the store does not show yet
+	// PoorParts says that a measure has found one file to be better.
+	PoorParts bool
 	// Saved is the store's size at its last checkpoint in this run, without history.
 	Saved int64
 	// Unfit is the size of a parcel that has just been refused for lack of room, or 0. UnfitMemory is what it would have taken of that.
@@ -82,7 +86,7 @@ func (r *Replica) Files() Files {
 		f.Logs = max(f.Logs, r.logBytes())
 	} else {
 		*f = Files{Checkpoint: inventory.Bytes(disk.Checkpoint, disk.Part), History: inventory.Bytes(disk.History),
-			Logs: r.logBytes(), Parts: c.parts, Saved: c.saved}
+			Logs: r.logBytes(), Parts: c.parts, PoorParts: c.poorParts, Saved: c.saved}
 		if c.parts > 0 {
 			f.InParts = inventory.Bytes(disk.Part)
 		}
@@ -116,7 +120,7 @@ func (r *Replica) needsRoom() bool {
 // awaitsRoom reports whether more logs would fill the disk before the checkpoint under way has replaced them.
 func (r *Replica) awaitsRoom() bool {
 	c := &r.checkpoint
-	return (c.phase == writing || c.phase == rotated && !c.cramped.rewriting) && r.logBytes() > r.log.most && !r.loss.awaitsLog()
+	return (c.phase == writing || c.phase == rotated && !c.cramped.rewriting && !c.cramped.stuck) && r.logBytes() > r.log.most && !r.loss.awaitsLog()
 }
 
 // Decline says whether the store is too large for this node, which then takes in no parcel.

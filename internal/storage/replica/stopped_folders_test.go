@@ -74,7 +74,7 @@ func TestAFolderThatAnEarlierReleaseFilledIsRescuedByOneOtherDisk(t *testing.T) 
 	g := openWhole(t, fs, "b")
 	before := g.Store().Stats()
 	b := Unlimited
-	b.Cramped, b.MayRewrite, b.Parts, b.Soon, b.Reserve = true, true, 7, 256<<10, 1<<20
+	b.Cramped, b.MayRewrite, b.Parts, b.Soon, b.Free, b.Reserve = true, true, 7, 256<<10, 0, 1<<20
 	g.SetBudget(b)
 	g.wait(2 * time.Second)
 	g.wantHealthy(false)

@@ -19,7 +19,7 @@ A model of three sites ran all three, before any code.
 The model had no cut merges, bytes or speed. So `test/lives/holds.go` runs random histories on the real sequencer and store, with cut merges, lagging stores and IDs. 20,000 of those now pass.
 
 - **One record, one removal.** Heads join their removals by dot. A `DEL` that ended two held lives in one write lost one of those at the next merge, and jobs came back. The explorer found it within 1,000 histories.
-- **An add joins a held life even if that has a deadline, and takes the deadline away.** The model began a new life there. With `RPUSH`, `EXPIRE` and receipts that lag by ten pops, the head filled its 32 KiB within 1,000 jobs, and that test took two minutes. It now stays under 500 bytes. The price: in a split, such a push renews the other side's items of that life, and beats its `EXPIRE`, as a `PERSIST` would.
+- **An add joins a held life even if that has a deadline, and takes the deadline away.** The model began a new life there. With `RPUSH`, `EXPIRE` and receipts that lag by ten pops, the head filled its 32 KiB within 1,000 jobs, and that test took two minutes. It now stays under 500 bytes. The price: until a split is noticed, such a push renews the other side's items of that life, and beats its `EXPIRE`, as a `PERSIST` would.
 - **A held job that another type has beaten waits.** Listing it as a conflict at once would do so for a job whose receipt is on its way. Dropping it would lose one that is released. One whose life ran past its deadline is a conflict at once, or a `DEL` could not rid `ATOLL.POPPED` of it.
 - **A hold's entry leaves the job's value out,** unless the push is a record that only some keepers may have.
 - **A `DEL` after a read leaves the held jobs' records out of its removal.** The model, and my first build, removed the other members one by one. [That was wrong](../bugs/holds-changed-other-merges.md). Each store must judge all members after such a removal, so past 10,000 it is a plain one, and takes held jobs.

@@ -177,7 +177,7 @@ func (op *Op) Check() error {
 // hasAppsValue is false for an op that packs several, or what merges and absences have made. Only its request's size bounds that.
 func (op *Op) hasAppsValue() bool {
 	switch op.Kind {
-	case Script, Push, Tidy, Prune, RaiseFloor:
+	case Script, Push, Select, Tidy, Prune, RaiseFloor:
 		return false
 	}
 	return op.Kind != Adopt || op.Delta != fromStore

@@ -53,6 +53,9 @@ type queueRoll struct {
 
 func (r queueRoll) Holds(dot frontier.Dot) bool { return r.site.held.Has(dot) }
 
+// Missing is 0 under every other host, as if that had yet to notice its split.
+func (r queueRoll) Missing() int { return int(r.site.tag % 2) }
+
 func (r queueRoll) Ended(e epoch.Tag) bool {
 	log, isOver := r.ends[e]
 	return isOver && r.site.held.Covers(log)

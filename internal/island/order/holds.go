@@ -170,6 +170,23 @@ func (e *holdEdit) logHead(spared frontier.Frontier) {
 	}
 }
 
+// apart says since which of its records a host has been without so many nodes.
+type apart struct {
+	missing int
+	since   uint64
+}
+
+// unshared leaves out the births that a node outside the island may know. Its deadlines and items for such a life must stay apart from a new key's.
+func (s *sequencer) unshared(births record.Births) record.Births {
+	if len(births) == 0 {
+		return nil
+	}
+	if missing := s.Roll.Missing(); missing != s.apart.missing {
+		s.apart = apart{missing, s.builder.Next().Seq}
+	}
+	return slices.DeleteFunc(births, func(birth frontier.Dot) bool { return s.apart.missing > 0 && !s.from(s.apart.since).Has(birth) })
+}
+
 // noteRead is told of each key whose members the request being run, or its app, may have looked at.
 func (s *sequencer) noteRead(key []byte) {
 	if !s.hasRead(key) {

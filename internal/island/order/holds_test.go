@@ -455,3 +455,35 @@ func TestAFlushListsAKeyWhoseItemsAreAllHeld(t *testing.T) {
 		t.Errorf("the listing has %+v", page.Entries)
 	}
 }
+
+// aNodeShort is a host in a split.
+type aNodeShort struct{ *popHost }
+
+func (aNodeShort) Missing() int { return 1 }
+
+func TestInASplitANewListSharesNoLifeWithTheOtherSides(t *testing.T) {
+	a := newPopHost(t, 1, new(int64(1e12)))
+	a.do(pushOf(collection.Right, "old"))
+	b := newPopHost(t, 2, a.stamp, a)
+	a.Roll = aNodeShort{a}
+	for n := range uint64(50) {
+		a.try(new(tryOf(n+1, a)), 1)
+		a.do(pushOf(collection.Right, "new"), record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 5000})
+	}
+	if lives := len(new(a.store.State(mergedKey).Head()).Lives()); lives != 2 {
+		t.Errorf("the head has %d lives", lives)
+	}
+	b.do(pushOf(collection.Right, "theirs"))
+	*a.stamp += 10000
+	a.merge(b.site)
+	a.popped() // which logs the end
+	a.expect("[theirs] [old]")
+}
+
+func TestThePlaceOfAnyPageOfHeldMembersFitsAnOp(t *testing.T) {
+	key := make([]byte, record.MaxKeyBytes)
+	op := collection.HeldOp(key, record.AppendRowKey(nil, record.TypeSortedSet, key, make([]byte, record.TypeSortedSet.MaxNameBytes())))
+	if err := op.Check(); err != nil {
+		t.Error(err)
+	}
+}

@@ -43,6 +43,7 @@ type sequencer struct {
 	lines      lines
 	counters   largeCounters
 	barred     recent[record.TryName, bool] // see mayTake
+	apart      apart
 
 	streamEnds   map[string]*streamEnd
 	lanesUntil   time.Duration // see laneTime

@@ -128,6 +128,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 			return err
 		}
 	}
+	l.node.CountCommands(srv.Meter().Total)
 	node.traffic = meter.NewHistory(srv.Meter(), time.Now())
 	door := &server.Door{Server: srv}
 	if browsers != nil {

@@ -1,7 +1,5 @@
 # One dip of a link took large sites off the feed, and they could not come back (5.1)
 
-**The fix is not applied yet.** It is in `a-dip-took-large-sites-off-the-feed.patch`, with its tests.
-
 **Found by** a model-run study of why the full-size drills collapse.
 
 **Seen.** After a dip of 1 s on a link with four times the feed's room, the sites behind it refused a fifth of all reads, and their writes waited 13 s.

@@ -8,7 +8,7 @@
 | Leave only if the commands take less than the feed | Not taken. Answers come by the feed, so a large site behind a link that stays thin would wait 12 s |
 | Hold on until the feed is 1.5 s behind | On a link with most of the feed's rate that takes 6 s. Simulated `truly-thin-link`: 2.2 s from 0.9, and 0.6% of reads refused |
 | Also leave after 3 s of lateness with no gain | Simulated: 1.5 s, and none refused. Real: 2.6 s from 1.2; with 40,000 reads a second, 4.0 s from 1.8 |
-| **The same after 2 s** | Simulated with 40,000 reads a second: 1.7 s from 1.4, and 1.9% of reads refused from 2.2. A rejoin over that link: 2.6 s as before, and 3.3% from 3.7. No real run on a quiet machine |
+| **The same after 2 s** | Simulated with 40,000 reads a second: 1.7 s from 1.4, and 1.9% of reads refused from 2.2. A rejoin over that link: 2.6 s as before, and 3.3% from 3.7. Real `off-feed-swamps-gateway`: 1.7 s, no keeper left, and 0.4% of reads refused, which was not traced |
 
 Each figure is one run, and the real ones had four cores of a busy machine.
 

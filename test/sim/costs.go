@@ -83,7 +83,7 @@ type meter struct {
 
 func (t *meter) add(task Task, units float64) {
 	p := t.m.w.processors
-	d := time.Duration(units * p.Factor[task] * float64(costs[task].each))
+	d := time.Duration(units * p.Factor[task] * (1 + t.m.slowness) * float64(costs[task].each))
 	t.owed += d
 	t.m.used.Bill[task] += d
 }

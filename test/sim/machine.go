@@ -61,7 +61,9 @@ type Machine struct {
 
 	lag time.Duration // added to its packets to and from other sites
 
-	work work
+	work     work
+	commands uint64  // of its apps, in this run
+	slowness float64 // how many more times as long its work takes, after Charge
 
 	bootOffset time.Duration // boot clock at true time zero
 	bootID     string        // empty while the power is off
@@ -202,6 +204,8 @@ func (m *Machine) boot() {
 		m.w.failf("%s did not start: %v", m.ID, err)
 		return
 	}
+	m.commands = 0
+	node.CountCommands(func() uint64 { return m.commands })
 	if m.Node = node; m.pool != nil {
 		m.startLoop()
 	}
@@ -227,6 +231,7 @@ func (m *Machine) inLoop(p *process, do func()) {
 
 // fromApp is inLoop for what an app has sent.
 func (m *Machine) fromApp(s appSend, do func()) {
+	m.commands += uint64(s.keys)
 	if s.do = do; m.Node != nil && m.loop != nil {
 		m.loop.fromApp(s)
 	} else if do != nil {

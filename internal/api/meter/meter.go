@@ -69,6 +69,16 @@ func (m *Meter) Counts(kind Kind) (c Counts) {
 	return c
 }
 
+// Total counts the commands so far.
+func (m *Meter) Total() (total uint64) {
+	for kind := range m.kinds {
+		for outcome := range Outcomes {
+			total += m.kinds[kind].outcomes[outcome].Load()
+		}
+	}
+	return total
+}
+
 // A Tally counts for one connection. Commands that arrive together mostly end
 // alike, so it touches the shared Meter once for each such run.
 type Tally struct {

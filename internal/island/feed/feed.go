@@ -48,6 +48,8 @@ type Config struct {
 	Synced func(peer string, span frontier.Range) bool
 	// Above reports whether the parent is of another site, and gets a batch from the host.
 	Above func(span frontier.Range) bool
+	// Commands counts those that have come from this node's apps, and from the nodes outside the feed that it serves.
+	Commands func() uint64
 }
 
 // A Feed is one node's part of the tree. It guarantees:
@@ -68,8 +70,9 @@ type Feed struct {
 
 	waysBack map[uint64]wayBack // by ticket
 
-	reach reach
-	pause pause // as asked of the parent
+	reach  reach
+	demand demand
+	pause  pause // as asked of the parent
 
 	source     source // see resume.go
 	resumption resumption
@@ -98,6 +101,8 @@ type edge struct {
 	sentLate frontier.Frontier // queued for the peer since its last such request
 	pause                      // as the peer has asked
 	rate     uint64            // its Rate
+	demand   uint64            // its demandBelow
+	stance   stance
 
 	toldNarrowAt time.Duration // see tellNarrow
 	hurryUntil   time.Duration // see Hurry
@@ -243,6 +248,7 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		e.offers, e.recent, e.wants = frontier.Read(r), frontier.Read(r), frontier.Read(r)
 		f.readPause(now, e, r)
 		e.rate, f.changed = r.Uint(), true
+		e.readDemand(r)
 	case kind == wire.KindNarrow:
 		f.onNarrow(now, peer)
 	case kind == wire.KindResent:

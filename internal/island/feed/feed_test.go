@@ -34,6 +34,7 @@ type node struct {
 	stalled    bool // its links carry nothing away
 	starved    bool // that is no fault of theirs
 	tight      bool
+	commands   float64 // a second
 	linkPaused bool
 	queue      []message
 	inTrains   int
@@ -64,7 +65,7 @@ func newChain(t *testing.T, size int) (*tree, []*node) {
 		}
 		n.Feed = New(Config{Links: n, Replica: r, Urgent: func(record.Batch) bool { return false }, CanWait: func(time.Duration) bool { return len(n.owed) == 0 },
 			Owed: func() frontier.Frontier { return n.owed }, Synced: func(peer string, _ frontier.Range) bool { return peer == n.standby },
-			Above: func(span frontier.Range) bool { return n.above.HasRange(span) }})
+			Commands: func() uint64 { return uint64(n.commands * w.now.Seconds()) }, Above: func(span frontier.Range) bool { return n.above.HasRange(span) }})
 		if w.nodes = append(w.nodes, n); i > 0 {
 			n.SetParent(w.now, w.nodes[i-1].id)
 		}

@@ -46,6 +46,8 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 	offers := f.Replica.Held().Union(f.recent.covers).Union(incoming)
 	expected := f.Replica.Accepted()
 	f.noteOwed(now)
+	f.sampleDemand(now)
+	f.reviewStance(now)
 	for _, e := range f.edges {
 		f.reviewStop(now, e)
 		f.Links.SetPaused(e.peer, e.stopped() && !f.reach.lost) // or the fault may lie further up
@@ -175,7 +177,8 @@ func (f *Feed) offer(now time.Duration, e *edge, offers frontier.Frontier) {
 		if paused {
 			class = link.Control
 		}
-		f.Links.Send(e.peer, class, wire.AppendUint(pause{paused, paused && f.pause.thin, f.pause.serial}.append(msg), uint64(f.Rate())))
+		msg = wire.AppendUint(pause{paused, paused && f.pause.thin, f.pause.serial}.append(msg), uint64(f.Rate()))
+		f.Links.Send(e.peer, class, f.appendDemand(msg, e))
 	}
 }
 

@@ -16,17 +16,22 @@ import (
 // outOfReachAfter leaves half of a lease in which to turn to another keeper.
 const outOfReachAfter = fresh.MaxAge / 2
 
+// A node that holds on to the feed (see demand.go) still leaves it if the cause lasts, since off the feed its reads at least give way
+// to its writes. It does so before their answers would come too late, or once the feed has been late for longer than any burst makes it.
+const longestLag, longestLateness = fresh.MaxAge * 3 / 4, fresh.MaxAge
+
 // reach follows how far the feed is behind the proofs.
 type reach struct {
 	// clock runs only while proofs come steadily, so neither a break nor a stall counts.
-	clock, provedAt time.Duration
-	brought         int     // bytes of live batches, ever
-	proofs          []proof // oldest first
-	lost            bool
-	behindAt        time.Duration // by the clock
-	forMost         bool          // so it stays on the feed, and its children would gain nothing by turning to it
-	thin            bool          // as the last Route said
-	narrowUntil     time.Duration
+	clock, provedAt    time.Duration
+	brought            int     // bytes of live batches, ever
+	proofs             []proof // oldest first
+	lost               bool
+	behindAt, onTimeAt time.Duration // by the clock
+	forMost            bool          // so it stays on the feed, and its children would gain nothing by turning to it
+	thin               bool          // as the last Route said
+	stance             stance
+	narrowUntil        time.Duration
 }
 
 // A proof is what the host held, and when this node heard that by the reach's clock.
@@ -67,8 +72,15 @@ func (f *Feed) Proved(now time.Duration, holds, live frontier.Frontier, route Ro
 	if route.ForMost {
 		oldest = r.before(fresh.MaxAge + resend)
 	}
+	if r.lost || newest < 0 || f.arrived(r.proofs[newest]) {
+		r.onTimeAt = r.clock
+	}
 	var behind bool
-	switch {
+	switch f.reviewStance(now); {
+	case r.stance == holdsOn && (route.Thin || !route.ForMost): // or else it holds on for longer
+		long := r.before(outOfReachAfter + resend)
+		oldest = r.before(longestLag + resend)
+		behind = (route.Thin || f.narrowAbove(now)) && f.staysBehind(oldest, long, recent)
 	case recent < 0 && (r.lost || route.Thin || f.narrowAbove(now) && !route.ForMost): // before a new epoch's backlog of writes goes by the feed
 		behind = true
 	case r.lost:
@@ -86,6 +98,13 @@ func (f *Feed) Proved(now time.Duration, holds, live frontier.Frontier, route Ro
 	}
 	r.lost = behind || r.lost && r.clock-r.behindAt < outOfReachAfter // it may only be a lull
 	r.proofs = slices.Delete(r.proofs, 0, max(oldest, 0))
+}
+
+// staysBehind reports that the feed has not brought a proof's records, or has long been late and has not gained since two later proofs.
+func (f *Feed) staysBehind(lag, long, short int) bool {
+	r := &f.reach
+	return lag >= 0 && !f.arrived(r.proofs[lag]) ||
+		r.clock-r.onTimeAt >= longestLateness && long >= 0 && f.slow(r.proofs[long]) && f.slow(r.proofs[short])
 }
 
 // tellNarrow keeps telling a child that the feed waits for a full link on its way.
@@ -125,11 +144,15 @@ func (f *Feed) arrived(p proof) bool {
 
 // slow reports that the feed has come at under its usual rate since p. If it comes faster, it is only working off a burst.
 func (f *Feed) slow(p proof) bool {
-	usual := f.Rate()
+	return float64(f.reach.brought-p.brought) < f.usualRate()*(f.reach.clock-p.at).Seconds()
+}
+
+// usualRate is Rate as it would be if the link to the parent carried all of the feed.
+func (f *Feed) usualRate() float64 {
 	if e := f.edge(f.parent); e != nil {
-		usual = max(usual, float64(e.rate))
+		return max(f.Rate(), float64(e.rate))
 	}
-	return float64(f.reach.brought-p.brought) < usual*(f.reach.clock-p.at).Seconds()
+	return f.Rate()
 }
 
 func (f *Feed) caughtUp(p proof) bool {

@@ -190,3 +190,41 @@ func TestNoBatchGoesBackUpToTheHostsSide(t *testing.T) {
 		t.Error("it was sent as live feed")
 	}
 }
+
+// busyReaders has a chain whose last node has more commands than the feed has bytes.
+func busyReaders(t *testing.T) (a, b, c *node) {
+	_, nodes := newChain(t, 3)
+	a, b, c = nodes[0], nodes[1], nodes[2]
+	c.commands = 10_000
+	host(a, b, 5*time.Second, 10, 100)
+	return a, b, c
+}
+
+func TestANodeHoldsOnToALateFeedIfTheCommandsBehindItWouldTakeMore(t *testing.T) {
+	a, b, c := busyReaders(t)
+	c.commands = 0 // as apps that wait for their writes
+	if host(a, b, time.Second, 10, 4); b.OutOfReach() || c.reach.stance != holdsOn {
+		t.Fatalf("out of reach: %v; the next node holds on: %v", b.OutOfReach(), c.reach.stance == holdsOn)
+	}
+	for range 40 { // it takes over 3 s to work that off
+		if host(a, b, 10*stepTime, 10, 13); b.OutOfReach() {
+			t.Fatal("a feed that gains counts as out of reach")
+		}
+	}
+	a.starved = true
+	if host(a, b, 2*time.Second, 10, 100); c.reach.stance == holdsOn {
+		t.Error("the next node still holds on")
+	}
+}
+
+func TestANodeThatHoldsOnLeavesAFeedThatStaysLate(t *testing.T) {
+	for carried, within := range map[int]time.Duration{3: 2500 * time.Millisecond, 9: 3500 * time.Millisecond} {
+		a, b, c := busyReaders(t)
+		if host(a, b, within, 10, carried); !b.OutOfReach() {
+			t.Errorf("with %d of 10 batches carried, it is in reach after %v", carried, within)
+		}
+		if a.tree.run(5 * stepTime); c.reach.stance == holdsOn {
+			t.Error("the next node still holds on")
+		}
+	}
+}

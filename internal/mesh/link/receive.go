@@ -27,7 +27,7 @@ const (
 	frameLazy       byte = 17 // lets the ack wait
 	frameTrip       byte = 18 // the round trip in microseconds; see sequel.go
 	frameTrial      byte = 19 // its start, whether it asks, and if so the time; see thin.go
-	frameTried      byte = 20 // that start and time, the count of the trial's packets
+	frameTried      byte = 20 // that start, the arrival less that time, the count of the trial's packets
 	frameSparingAck byte = 21 // an ack; see sparing.go
 	frameRekey      byte = 22 // round, public key; see rekey.go
 

@@ -40,6 +40,8 @@ type thinness struct {
 	thin bool
 	// delayed says that it has been found so only behind a long queue. That may be other traffic's, which the link has yet to allow for.
 	delayed bool
+	// fades says that it was found so through loss. That comes in bursts, between which one trial can fit, so it must pass two in a row.
+	fades, passedOnce bool
 	// The bytes a second that it carries, by this end's measure and by the peer's. 0 if not found thin.
 	carried, peerCarried float64
 	trialAt              time.Duration
@@ -55,16 +57,17 @@ func (t *thinness) width() float64 {
 
 // A gauge follows the writes and the feed on the current path.
 type gauge struct {
-	from       time.Duration // the start of the span, or 0 if they are on time
-	waiting    int           // unsent bytes then
-	delivered  int           // bytes since, in any order
-	behind     int           // spans in a row
-	blindUntil time.Duration
-	busyAt     time.Duration // see busyEnd
-	paused     bool          // see SetPaused
-	shared     bool          // see SetShared
-	queuedAt   time.Duration // when a long queue last stood on it, either way
-	peerFeed   float64
+	from        time.Duration // the start of the span, or 0 if they are on time
+	waiting     int           // unsent bytes then
+	delivered   int           // bytes since, in any order
+	behind      int           // spans in a row
+	blindUntil  time.Duration
+	busyAt      time.Duration // see busyEnd
+	paused      bool          // see SetPaused
+	use         Use
+	foundThinAt time.Duration // the last span in which it was
+	queuedAt    time.Duration // when a long queue last stood on it, either way
+	peerFeed    float64
 
 	calm     fates // lately, while no queue or busy node could explain a loss
 	fadeAt   time.Duration
@@ -95,8 +98,8 @@ type trial struct {
 	began, tickAt time.Duration
 	credit        float64 // bytes. What else the link sends on that path counts too
 	sent, arrived uint64
-	least         time.Duration
-	queued        int // answers in a row
+	least         time.Duration // of the ways out, which include the offset between the clocks and no wait for either node
+	queued        int           // answers in a row
 }
 
 // blind discounts the present span, and the time until then.
@@ -113,10 +116,20 @@ func (e *Endpoint) SetPaused(peer string, paused bool) {
 	}
 }
 
-// SetShared says that a site needs all of the path that a link is on, perhaps through another link. No trial then fills it.
-func (e *Endpoint) SetShared(peer string, shared bool) {
+// A Use says whether a site that lags needs all of the path that a link is on.
+type Use uint8
+
+// The uses.
+const (
+	Unneeded Use = iota
+	Needed       // through this link
+	Shared       // through another, so this one cannot tell whether the path is full
+)
+
+// SetUse keeps trials from filling a path that a site needs; see mayFill.
+func (e *Endpoint) SetUse(peer string, use Use) {
 	if l := e.linkTo(peer); l != nil {
-		l.gauge.shared = shared
+		l.gauge.use = use
 	}
 }
 
@@ -140,9 +153,13 @@ func (e *Endpoint) Narrow(peer string) bool {
 }
 
 // Tight reports that a path has carried only about the feed's rate or less, since it was last found full.
+// Only traffic raises that figure, so it says nothing of a path that has had too little to fill it for a while.
 func (e *Endpoint) Tight(peer string) bool {
 	l := e.linkTo(peer)
-	return l != nil && l.control.filledAt != 0 && l.control.capacity < trialMargin*max(e.feed.packed(), e.feed.usual())
+	if l == nil || l.control.filledAt == 0 || !l.control.filled(e.now) && l.out[Backlog].unsent() == 0 {
+		return false
+	}
+	return l.control.capacity < trialMargin*max(e.feed.packed(), e.feed.usual())
 }
 
 // late reports whether a write or a batch has been on its way for a span.
@@ -167,6 +184,7 @@ func (l *link) stepGauge(now time.Duration) {
 	switch {
 	case heldUp && g.lossy() && !l.paths.current.thin:
 		l.markThin(now, l.control.total*(1-g.calm.loss()), false)
+		l.paths.current.fades = true
 		return
 	case !l.watch.far || now < g.blindUntil || !l.late(now, span):
 		g.blind(0)
@@ -190,6 +208,7 @@ func (l *link) stepGauge(now time.Duration) {
 
 func (l *link) markThin(now time.Duration, carried float64, delayed bool) {
 	p := l.paths.current
+	l.gauge.foundThinAt = now
 	p.delayed = delayed && (p.delayed || !p.thin)
 	l.control.capacity = min(l.control.capacity, max(l.control.total, carried))
 	if carried = max(carried, leastCarried); p.thin {
@@ -229,12 +248,16 @@ func (l *link) stepTrial(now time.Duration) time.Duration {
 	rate := trialMargin * max(l.e.feed.packed(), l.gauge.peerFeed)
 	if t.path != l.paths.current { // the feed may be low only because the path in use is thin too
 		rate = max(rate, trialMargin*l.paths.current.width())
-	} else if l.gauge.shared || l.crowded() || l.out[Backlog].unsent() > 0 { // its own traffic has shown what it carries
-		l.endTrial(now, l.control.capacity > rate*trialMargin && !l.gauge.lossy())
-		return never
+	} else if busy := l.gauge.use != Unneeded || l.crowded() || l.out[Backlog].unsent() > 0; busy {
+		if passed := l.control.capacity > rate*trialMargin && !l.gauge.lossy(); passed || !l.mayFill(now) { // its own traffic has shown what it carries
+			if l.endTrial(now, passed); l.gauge.use == Needed { // that has cost nothing
+				l.paths.current.trialAt = now + trialGap/4
+			}
+			return never
+		}
 	}
 	if end := t.began + trialLength; now >= end {
-		if end += t.path.rtt*5/4 + 2*trialQueue; now < end {
+		if end += t.path.rtt*5/4 + 2*trialQueue + 2*l.control.inPeer; now < end {
 			return end
 		}
 		l.endTrial(now, float64(t.arrived) >= trialShare*float64(t.sent))
@@ -250,6 +273,13 @@ func (l *link) stepTrial(now time.Duration) time.Duration {
 		}
 	}
 	return t.tickAt + trialTick
+}
+
+// mayFill reports whether a busy path needs filler to show what it carries. The traffic of a site that has left the feed
+// may never show that, as when one of the two nodes is the limit. The end that has stopped the feed tries first.
+func (l *link) mayFill(now time.Duration) bool {
+	g := &l.gauge
+	return g.use == Needed && now >= g.foundThinAt+trialGap/2 && (g.paused || l.paths.current.peerCarried == 0)
 }
 
 // sendTrial sends a packet of filler, or a small one that asks how many have come.
@@ -268,7 +298,10 @@ func (l *link) sendTrial(now time.Duration, asks bool) {
 func (l *link) endTrial(now time.Duration, passed bool) {
 	p := l.trial.path
 	l.trial.path, p.trialAt = nil, now+trialGap+8*p.rtt
-	if passed {
+	if p.passedOnce = passed && p.fades && !p.passedOnce; p.passedOnce {
+		p.trialAt = now + trialLength
+	} else if passed {
+		p.fades = false
 		l.e.cfg.Log.Info("a path can carry the feed again", "peer", l.peer.id, "addr", p.addr)
 		if l.setThin(now, p, 0); p == l.paths.current && l.trial.sent > 0 { // its overflows are out of date
 			l.relearn(now)
@@ -287,19 +320,19 @@ func (l *link) onTrial(now time.Duration, from netip.AddrPort, r *wire.Reader) {
 		l.tally = tally{began: began}
 	}
 	if l.tally.count++; r.Bool() {
-		b := wire.AppendInt(wire.AppendInt(append(l.begin(), frameTried), l.tally.began), r.Int())
+		b := wire.AppendInt(wire.AppendInt(append(l.begin(), frameTried), l.tally.began), int64(now-l.e.waited)-r.Int())
 		l.emitSignal(now, from, wire.AppendUint(b, l.tally.count))
 	}
 }
 
 func (l *link) onTried(now time.Duration, r *wire.Reader) {
 	t := &l.trial
-	began, trip, count := time.Duration(r.Int()), now-time.Duration(r.Int()), r.Uint()
+	began, way, count := time.Duration(r.Int()), time.Duration(r.Int()), r.Uint()
 	if t.path == nil || began != t.began {
 		return
 	}
-	t.arrived, t.least = max(t.arrived, count), min(t.least, trip)
-	if t.queued++; trip <= t.least*9/8+trialQueue {
+	t.arrived, t.least = max(t.arrived, count), min(t.least, way)
+	if t.queued++; way-t.least <= t.path.rtt/8+trialQueue {
 		t.queued = 0
 	} else if t.queued == 4 { // before it overflows for long
 		l.endTrial(now, false)

@@ -134,3 +134,37 @@ func TestOfTwoThinPathsALinkUsesTheWider(t *testing.T) {
 		atMost(t, "more moves", said("link moved", a, b)-moves, 0)
 	}
 }
+
+// The feed has stopped, and the site's own traffic is too little to show what the path carries.
+func TestAMendedPathThatASiteNeedsIsClearedThoughItsNodeIsBusy(t *testing.T) {
+	for seed := range uint64(4) {
+		m := radio()
+		w, a, b, f := fedPair(t, seed, 4, m)
+		m.mbit = 1
+		w.within(4*time.Second, "thin", func() bool { return a.info(b).Thin })
+		f.stopped = true
+		a.Discard(b.id, Feed, func([]byte) bool { return true })
+		a.SetPaused(b.id, true)
+		a.SetUse(b.id, Needed)
+		b.SetUse(a.id, Needed)
+		w.run(10 * time.Second)
+		atMost(t, "passed trials", said("can carry the feed again", a), 0)
+		m.mbit = 100
+		for end := w.now + 10*time.Second; w.now < end && a.info(b).Thin; w.run(100 * ms) {
+			b.freeze(90 * ms)
+		}
+		if a.info(b).Thin {
+			t.Errorf("seed %d: it is still thin", seed)
+		}
+	}
+}
+
+func TestAPathThatHasNotBeenFullForAWhileIsNotTight(t *testing.T) {
+	m := radio()
+	w, a, b, f := fedPair(t, 1, 4, m)
+	m.mbit = 1
+	w.within(2*time.Second, "tight", func() bool { return a.Tight(b.id) })
+	f.stopped = true
+	a.Discard(b.id, Feed, func([]byte) bool { return true })
+	w.within(waryPeriod+time.Second, "not tight", func() bool { return !a.Tight(b.id) })
+}

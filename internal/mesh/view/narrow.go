@@ -1,6 +1,10 @@
 package view
 
-import "slices"
+import (
+	"slices"
+
+	"atoll/internal/mesh/link"
+)
 
 // Thin reports whether the link between two members is taken to be on a path that cannot carry the feed.
 func (v *View) Thin(a, b string) bool {
@@ -27,11 +31,11 @@ func (t *Tree) Below(id string) (count int) {
 	return count
 }
 
-// NeedsPath reports whether this node or a peer lags, and the tree crosses between their sites by the path that their own link must be on.
-func (v *View) NeedsPath(t *Tree, peer string) bool {
+// PathUse says whether this node or a peer lags, and the tree crosses between their sites by the path that their own link must be on.
+func (v *View) PathUse(t *Tree, peer string) link.Use {
 	other := v.Member(peer)
 	if other == nil || other.Site == v.Self.Site {
-		return false
+		return link.Unneeded
 	}
 	for _, ends := range [][2]*Advert{{v.Self, other}, {other, v.Self}} {
 		entry, above := ends[0], ends[0]
@@ -42,7 +46,13 @@ func (v *View) NeedsPath(t *Tree, peer string) bool {
 			continue
 		}
 		edge, _ := entry.edge(slices.Index(entry.peers, above.slot), above)
-		return ends == [2]*Advert{entry, above} || !edge.thin.spare && v.graph.joinedWhole(entry.Site, above.Site)
+		if ends == [2]*Advert{entry, above} {
+			return link.Needed
+		}
+		if !edge.thin.spare && v.graph.joinedWhole(entry.Site, above.Site) {
+			return link.Shared
+		}
+		break
 	}
-	return false
+	return link.Unneeded
 }

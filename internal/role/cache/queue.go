@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"atoll/internal/mesh/link"
 )
 
 // queue has the jobs that no source has taken. In a stall it grows by thousands a second, and
@@ -13,14 +15,18 @@ type queue struct {
 	tried   int    // so many of the first are left alone until retryAt
 	retryAt time.Duration
 
-	writeWaits  bool // one of those is a write, which no new one may pass
-	floorBlocks bool // an earlier write waits for its floor, so none may pass it
+	writeWaits  bool     // one of those is a write, which no new one may pass
+	floorBlocks bool     // an earlier write waits for its floor, so none may pass it
+	passRoom    passRoom // on a thin link
 }
 
 func (q *queue) putFirst(jobs []*job) { q.waiting, q.tried = append(jobs, q.waiting...), 0 }
 
 // stepQueue hands jobs to the source, and returns when it must try those that it has left alone.
 func (f *Front) stepQueue(now time.Duration) (next time.Duration) {
+	if f.source.Thin {
+		f.passRoom.begin(f.Links.Queued(f.source.Node, link.Write))
+	}
 	if next = f.retryAt; f.tried == 0 || now >= f.retryAt {
 		f.tried, f.writeWaits, f.floorBlocks, f.lanes.stopped, next = 0, false, false, nil, math.MaxInt64
 		if f.source.Thin {

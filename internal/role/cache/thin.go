@@ -46,6 +46,35 @@ func (r *ration) noteRead(keys, bytes int, queued time.Duration, open int) {
 	}
 }
 
+// leastRoom keeps a thin link busy until the next pass, if that comes soon.
+const leastRoom = 2 * link.MaxPacket
+
+// A passRoom bounds the queue behind which a pass may put a write. The link sends only between passes,
+// so the bound grows while it sends all that it is given. Otherwise a busy loop's few passes would leave it idle.
+type passRoom struct {
+	extra   int
+	filled  bool // by the last pass
+	blocked bool // it began behind a queue
+}
+
+// begin takes what the link has left unsent.
+func (r *passRoom) begin(queued int) {
+	if r.blocked = queued > leastRoom; r.blocked {
+		r.extra = 0
+	} else if r.filled {
+		r.extra = min(2*r.extra+messageBytes, maxQueuedBytes)
+	} else {
+		r.extra /= 2
+	}
+	r.filled = false
+}
+
+func (r *passRoom) allows(queued int) bool {
+	full := queued > leastRoom+r.extra
+	r.filled = r.filled || full && !r.blocked
+	return !full
+}
+
 // rationed is the keys of a read that gets its answer at once, and at least 1. It is 0 for any other job.
 func (j *job) rationed() int {
 	if j.ops != nil || j.wait > 0 || j.claim.Seq > 0 {
@@ -74,7 +103,7 @@ func (f *Front) sendIfRoom(now time.Duration, j *job) bool {
 func (f *Front) hasRoom(j *job) bool {
 	switch j.rationed() {
 	case 0:
-		return f.Links.Queued(f.source.Node, link.Write) <= 2*link.MaxPacket
+		return f.passRoom.allows(f.Links.Queued(f.source.Node, link.Write))
 	case 1: // long pipelines must not shut out the read that a conditional write begins with
 		return f.keeper.ration.allows(f.sent.rationed / 2)
 	}

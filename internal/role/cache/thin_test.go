@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/data/refusal"
 	"atoll/internal/island/order"
+	"atoll/internal/mesh/link"
 )
 
 func TestARetryGoesFirstWithTheWritesThatItMustFollow(t *testing.T) {
@@ -83,5 +86,38 @@ func TestAWriteThatItsOwnNodeHasRefusedKeepsItsAge(t *testing.T) {
 	retry := []record.Op{{Key: []byte("k")}}
 	if s.cache.Requester.Floors.MarkRetry(s.now, order.Session{}, retry); retry[0].Waited != 1000 {
 		t.Errorf("its retry has waited %d ms", retry[0].Waited)
+	}
+}
+
+// A slowLink takes so many bytes between two passes.
+type slowLink struct {
+	Links
+	queued, carries int
+}
+
+func (l *slowLink) Queued(string, link.Class) int { return l.queued }
+
+func (l *slowLink) SendBy(_ string, _ link.Class, msg []byte, _ time.Duration) { l.queued += len(msg) }
+
+func TestAPassSendsAsManyWritesAsAThinLinkTakesBeforeTheNext(t *testing.T) {
+	const writes, passes = 500, 10
+	for _, carries := range []int{1 << 20, 1 << 10} {
+		s := newSite(t, DefaultMemory)
+		f, random := s.cache.Front, rand.NewChaCha8([32]byte{})
+		l := &slowLink{Links: f.Links, carries: carries}
+		f.Links, s.cache.from.Thin = l, true
+		for i := range writes {
+			op := record.Op{Key: fmt.Append(nil, i), Value: make([]byte, 1000)}
+			_, _ = random.Read(op.Value)
+			f.Write(s.now, &order.Request{Ops: []record.Op{op}, Deadline: s.now + patience, Done: func(order.Outcome) {}})
+		}
+		most := 0
+		for range passes {
+			s.run(stepTime)
+			most, l.queued = max(most, l.queued), max(l.queued-l.carries, 0)
+		}
+		if wide := carries > messageBytes; wide && len(f.waiting) > 0 || !wide && most > 2*messageBytes {
+			t.Errorf("at %d bytes a pass, %d writes still wait, and the link's queue reached %d bytes", carries, len(f.waiting), most)
+		}
 	}
 }

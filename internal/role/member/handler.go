@@ -195,6 +195,7 @@ func (n *Node) onJobs(now time.Duration, peer string, r *wire.Reader, take func(
 	n.role.StirLeaf()
 	n.usedAt, n.askedAt = now, now
 	keys, err := take(n.desk, now, peer, r)
+	n.noteServed(peer, keys)
 	if n.elector.Elected() == n.cfg.ID {
 		n.hostReads.Add(uint64(keys))
 	}

@@ -110,6 +110,7 @@ type Node struct {
 	front     *cache.Front
 	desk      *cache.Desk
 	keeping   keeping
+	commands  commands
 	role      leaf.Role
 	sentTo    cache.Source // its commands, at the last whole pass
 	room      roominess
@@ -254,7 +255,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 func (n *Node) wireDataPath(now time.Duration) {
 	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp, Lacks: n.lacks})
 	n.requester.Floors.Own = n.writer
-	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.isAwaited, CanWait: n.lease.Ample,
+	n.feed = feed.New(feed.Config{Commands: n.commands.total, Links: n.links, Replica: n.replica, Urgent: n.isAwaited, CanWait: n.lease.Ample,
 		Owed: n.readsWaitFor, Synced: n.standbyHas, Above: n.comesFromAbove})
 	n.wireCredit()
 	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree,

@@ -29,6 +29,28 @@ func (n *Node) noteReach(now time.Duration, p fresh.Proof) {
 	}
 }
 
+// commands counts those that would cross a link if this node left the feed.
+type commands struct {
+	ofApps func() uint64 // nil until the app port is open
+	served uint64        // the keys read for nodes outside the feed; those in it count their own
+}
+
+func (c *commands) total() uint64 {
+	if c.ofApps == nil {
+		return c.served
+	}
+	return c.ofApps() + c.served
+}
+
+// CountCommands gives the count of the apps' commands, of which most never pass through a keeper's loop. Only the loop may call it.
+func (n *Node) CountCommands(total func() uint64) { n.commands.ofApps = total }
+
+func (n *Node) noteServed(peer string, keys int) {
+	if !n.feed.InTree(peer) {
+		n.commands.served += uint64(keys)
+	}
+}
+
 // standsDown reports that the node was elected while it served through another site, which is still in its island.
 // As a host it would be behind the link that the feed cannot cross. To say so any sooner would move the tree on that link.
 func (n *Node) standsDown() bool {

@@ -44,7 +44,7 @@ func (n *Node) findRoute() {
 		next.tree, next.radius, next.rootBoot = tree, tree.Radius(), n.view.Member(root).Boot
 		n.relay.SetTree(n.steppedAt, n.view, tree)
 		for _, peer := range n.mesh.Neighbours() {
-			n.links.SetShared(peer, n.view.NeedsPath(tree, peer))
+			n.links.SetUse(peer, n.view.PathUse(tree, peer))
 		}
 		for hop := tree.Parent(n.cfg.ID); hop != ""; hop = tree.Parent(hop) {
 			next.path = append(next.path, hop)

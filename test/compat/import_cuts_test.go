@@ -152,6 +152,63 @@ func TestASecondRunKeepsWhatAppsHaveAddedToAPart(t *testing.T) {
 	}
 }
 
+func TestASecondRunKeepsTheGroupThatAnAppHasMadeOnAPart(t *testing.T) {
+	for name, c := range map[string]struct{ onServer, complaint, length string }{
+		"the same stream":          {"PING", "", ":2500\r\n"},
+		"a group of the same name": {"XGROUP CREATE ~stream crew $", `its group "crew" stays`, ":2500\r\n"},
+		"a grown stream":           {"XADD ~stream * n more", "a part of another value", ""},
+		"another type":             {"DEL ~stream; RPUSH ~stream a", "a part of another value", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMigration(t)
+			m.fill(2500, "XADD ~stream * n #")
+			m.cutAt("stream", "--keep-existing")
+			m.ask(m.atoll, "XGROUP CREATE ~stream crew 0")
+			m.ask(m.atoll, "XREADGROUP GROUP crew worker COUNT 10 STREAMS ~stream >")
+			pending := m.ask(m.atoll, "XPENDING ~stream crew")
+			m.valkey.pipeline(sentences(c.onServer, m.prefix)...)
+			if c.complaint == "" {
+				m.succeeds(m.source, "--keep-existing")
+			} else {
+				m.fails(c.complaint, m.source, "--keep-existing")
+			}
+			expect(t, "the pending entries", m.ask(m.atoll, "XPENDING ~stream crew"), pending)
+			if c.length != "" {
+				expect(t, "the length", m.ask(m.atoll, "XLEN ~stream"), c.length)
+				rest := m.ask(m.atoll, "XREADGROUP GROUP crew worker STREAMS ~stream >")
+				expect(t, "the entries that the group had yet to get", strings.Count(rest, "\r\nn\r\n"), 2490)
+			}
+		})
+	}
+}
+
+func TestASecondRunKeepsAnItemThatAnAppHasSet(t *testing.T) {
+	m := newMigration(t)
+	m.fill(2500, "RPUSH ~list #")
+	m.cutAt("list", "--keep-existing")
+	m.ask(m.atoll, "LSET ~list 0 app")
+	m.succeeds(m.source, "--keep-existing")
+	m.ask(m.valkey, "LSET ~list 0 app")
+	m.expectCopies("list")
+}
+
+func TestAPartOfAStreamIsKnownWithoutItsMark(t *testing.T) {
+	m := newMigration(t)
+	m.fill(2500, "XADD ~stream * n #")
+	m.cutAt("stream", "--keep-existing")
+	m.ask(m.atoll, "PERSIST ~stream")
+	m.fails("whose deadline an app has changed", m.source, "--keep-existing")
+
+	m.succeeds(m.source)
+	last := regexp.MustCompile(`\d+-\d+`).FindString(m.ask(m.atoll, "XREVRANGE ~stream + - COUNT 1"))
+	for _, removal := range []string{"XTRIM ~stream MAXLEN 100", "XDEL ~stream " + last} {
+		m.ask(m.atoll, removal)
+		m.succeeds(m.source, "--keep-existing")
+	}
+	expect(t, "a whole stream that apps have shortened", m.ask(m.atoll, "XLEN ~stream"), ":99\r\n")
+}
+
 func TestACutImportHasRemovedNoMemberOfALargeKey(t *testing.T) {
 	for key, c := range map[string][2]string{"hash": {"HSET ~hash # old", "HKEYS ~hash"}, "list": {"RPUSH ~list #", "LRANGE ~list 0 -1"}} {
 		m := newMigration(t)

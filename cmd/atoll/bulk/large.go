@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -31,11 +30,13 @@ func isUnfinished(deadline time.Time) bool {
 
 // A largeKey is written in parts. The first decides how, and the last waits for all the others.
 type largeKey struct {
-	begun    chan struct{} // is closed once the first part is in
-	left     bool          // as it is
-	skipped  bool          // and named
-	surplus  []string      // members to remove at the end
-	underWay bool          // it is neither as it was, nor as it should be
+	begun    chan struct{}       // is closed once the first part is in
+	left     bool                // as it is
+	skipped  bool                // and named
+	surplus  []string            // members to remove at the end
+	groups   []stream.SavedGroup // of apps, which stay in the place of the import's
+	edited   map[string]string   // so do these values of items
+	underWay bool                // it is neither as it was, nor as it should be
 }
 
 // stages is how many round trips such a key takes at least. Others use the link meanwhile.
@@ -96,7 +97,11 @@ func (im *importer) writePart(ctx context.Context, p part) (loaded Loaded, err e
 	var took time.Duration // by its write, without the waits
 	send := func(mode string, last ...any) (any, error) {
 		defer func(start time.Time) { took = time.Since(start) }(time.Now())
-		members := p.withDeadline(p.records, p.goesOn || len(p.key.surplus) > 0)
+		members := p.key.sparing(p.records)
+		if len(members) == 0 {
+			return nil, nil
+		}
+		members = p.withDeadline(members, p.goesOn || len(p.key.surplus) > 0)
 		reply := insist(ctx, im.c, append(loadCommand(members, mode), last...))[0]
 		return reply.Value, explainSyntax(reply.Err)
 	}
@@ -120,6 +125,23 @@ func (im *importer) writePart(ctx context.Context, p part) (loaded Loaded, err e
 	return loaded, err
 }
 
+// sparing gives what to send of a part, so that apps' writes stay.
+func (k *largeKey) sparing(rows []backup.Record) []backup.Record {
+	rows = slices.Clone(rows)
+	for i, r := range rows {
+		if value, ok := k.edited[r.Member.Name]; ok {
+			rows[i].Value = value
+		}
+	}
+	for _, g := range k.groups {
+		rows = slices.DeleteFunc(rows, func(r backup.Record) bool {
+			other, isGroup := stream.SavedGroupOf(r.Member.Name, r.Value)
+			return isGroup && other.Name == g.Name || g.Has(r.Member.Name)
+		})
+	}
+	return rows
+}
+
 // withDeadline gives members of the part's key the deadline that a write of them sets.
 func (p part) withDeadline(members []backup.Record, moreToCome bool) []backup.Record {
 	if moreToCome && isOrdered(p.records[0]) {
@@ -128,6 +150,8 @@ func (p part) withDeadline(members []backup.Record, moreToCome bool) []backup.Re
 	}
 	return members
 }
+
+const startAnew = ": delete it, or import without --keep-existing"
 
 // begin writes the first part, unless the key is to be left.
 func (im *importer) begin(ctx context.Context, p part, send func(mode string, last ...any) (any, error)) error {
@@ -148,11 +172,14 @@ func (im *importer) begin(ctx context.Context, p part, send func(mode string, la
 	case keeps && unread:
 		im.doubtWhole(first.Key)
 		k.left = true
+	case keeps && !isUnfinished(old.ExpiresAt) && old.stopsShort():
+		im.differ(first.Key, "an earlier run has left a part of it, whose deadline an app has changed"+startAnew)
+		k.left = true
 	case keeps && old.Exists && !isUnfinished(old.ExpiresAt):
 		im.noteLeft(first)
 		k.left = true
-	case keeps && old.addedTo && !old.hasOwn:
-		im.differ(first.Key, "an earlier run has left a part of another stream, to which apps have added: delete it, or import without --keep-existing")
+	case keeps && (old.used && !old.hasOwn || old.Exists && old.Type != first.Member.Type):
+		im.differ(first.Key, "an earlier run has left a part of another value, which may have apps' writes"+startAnew)
 		k.left = true
 	}
 	if k.left {
@@ -160,10 +187,15 @@ func (im *importer) begin(ctx context.Context, p part, send func(mode string, la
 	}
 	var last []any
 	switch {
-	case keeps && (!old.Exists || old.addedTo):
+	case keeps && (!old.Exists || old.used):
+		k.groups = old.rivalGroups
+		for _, g := range k.groups {
+			im.differ(first.Key, fmt.Sprintf("its group %.200q stays where apps have it here", g.Name))
+		}
 	case old.Type != first.Member.Type, ofStream(first) && len(old.others) > 0:
 		last = []any{"WHOLE"}
-	case keeps: // what apps have pushed since stays
+	case keeps: // what apps have pushed or set since stays
+		k.edited = old.edited
 		k.surplus = slices.DeleteFunc(old.others, func(place string) bool { return !collection.IsNumbered(place) })
 	default:
 		k.surplus = old.others
@@ -191,60 +223,6 @@ func (im *importer) skipLarge(key, why string) {
 	k := im.large[key]
 	k.left, k.skipped, k.underWay, k.surplus = true, true, false, nil
 	im.skip(key, why)
-}
-
-// A presentKey is what the mesh has under the name of a large key.
-type presentKey struct {
-	client.Dump
-	others  []string // its members that the import lacks, if it has the same type
-	shared  int      // how many it has of the import's
-	hasOwn  bool     // it has a stream's run that the import has too
-	addedTo bool     // it is a stream that an app has added to since it was loaded
-}
-
-func (im *importer) look(ctx context.Context, first backup.Record) (old presentKey, err error) {
-	snapshot, err := im.c.Snapshot(ctx)
-	if err != nil {
-		return old, err
-	}
-	defer func() { _ = im.c.Release(ctx, snapshot) }() // or else it lapses
-	dumps, err := im.c.DumpManyAt(ctx, snapshot, first.Key)
-	if err != nil {
-		return old, err
-	} else if old.Dump = dumps[0]; old.Type != first.Member.Type || im.opts.Existing == Keep && !isUnfinished(old.ExpiresAt) {
-		return old, nil
-	}
-	own, err := im.largeOwn()
-	if err != nil {
-		return old, err
-	}
-	err = im.c.EachWithMembers(ctx, snapshot, dumps, func(_ client.Dump, members iter.Seq2[client.Member, error]) error {
-		for m, err := range members {
-			if err != nil {
-				return err
-			} else if !own[first.Key].has(m.Name) {
-				old.others = append(old.others, m.Name)
-			} else if old.shared++; stream.StartOf(m.Name) != "" {
-				old.hasOwn = true
-			}
-			old.addedTo = old.addedTo || ofStream(first) && stream.HasBeenAddedTo(m.Name, m.Value)
-		}
-		return nil
-	})
-	return old, err
-}
-
-func (im *importer) readLargeOwn() (map[string]nameSet, error) {
-	own := map[string]nameSet{}
-	for key := range im.large {
-		own[key] = nameSet{}
-	}
-	return own, im.read(func(r backup.Record) error {
-		if names := own[r.Key]; names != nil {
-			names.repeats(r.Member.Name)
-		}
-		return nil
-	})
 }
 
 // finish removes the surplus, once all the parts are in. No command is larger than one of those.

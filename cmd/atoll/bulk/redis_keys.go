@@ -62,8 +62,9 @@ type flaw string
 func (f flaw) Error() string { return string(f) }
 
 var (
-	errChanged = flaw("it kept changing while it was read: stop its writers")
-	errGone    = errors.New("the key has gone")
+	errChanged   = flaw("it kept changing while it was read: stop its writers")
+	errLongValue = flaw("a " + record.ErrValueTooLong.Error())
+	errGone      = errors.New("the key has gone")
 )
 
 // readKeys reads each key as it was at one moment, or else names it.
@@ -238,7 +239,7 @@ func (k *redisKey) take(members []client.Member) error {
 		if k.kind == "stream" {
 			problem = entryProblem(m)
 		} else if len(m.Value) > record.MaxValueBytes {
-			problem = "a " + record.ErrValueTooLong.Error()
+			problem = errLongValue.Error()
 		} else if k.kind != "string" {
 			problem = sheet.Member{Type: k.kind, Name: m.Name}.Problem(m.Value)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"atoll/client"
+	"atoll/internal/data/record"
 )
 
 const mostMembersInPage = 2000
@@ -18,6 +19,9 @@ const mostMembersInPage = 2000
 // readLarge reads a key in pages, which count only if it has not changed meanwhile. One that apps keep
 // writing to can only be had with one command, which holds the server up and needs room for the whole reply.
 func (r *redisSource) readLarge(k *redisKey) error {
+	if err := r.checkFields(k); err != nil {
+		return err
+	}
 	var earlier *redisKey
 	for {
 		length, proof, err := r.readPages(k)
@@ -39,6 +43,48 @@ func (r *redisSource) readLarge(k *redisKey) error {
 		}
 		return r.readWhole([]*redisKey{k}, func(_ string, err error) error { return err })
 	}
+}
+
+// checkFields finds a hash's value that is too long without asking for it, if the server might lack the room to send it.
+// No command gives the size of another type's member.
+func (r *redisSource) checkFields(k *redisKey) error {
+	if k.kind != "hash" || r.room == endlessRoom {
+		return nil
+	}
+	length, err := redis.Int(r.conn.Do("HLEN", k.name))
+	if err != nil || !r.mayLackRoom(k) && length <= mostSamples {
+		return err
+	}
+	size := max(min(r.room/2/record.MaxMemberBytes, mostMembersInPage), 1)
+	for cursor, seen := "", 0; cursor != "0" && seen <= 2*length; { // it need not outrun a writer
+		var names []string
+		cursor, names, err = scanPage(r.conn.Do("HSCAN", k.name, cmp.Or(cursor, "0"), "COUNT", size, "NOVALUES"))
+		if isDenied(err) { // old servers lack NOVALUES
+			return nil
+		} else if err != nil {
+			return err
+		}
+		var questions [][]any
+		for _, name := range names {
+			questions = append(questions, []any{"HSTRLEN", k.name, name})
+		}
+		replies, err := r.exchange(questions...)
+		if err != nil {
+			return err
+		}
+		for _, reply := range replies {
+			if bytes, _ := reply.(int64); bytes > record.MaxValueBytes {
+				return errLongValue
+			}
+		}
+		seen += len(names)
+	}
+	return nil
+}
+
+// mayLackRoom is false if the server could send the whole key at once.
+func (r *redisSource) mayLackRoom(k *redisKey) bool {
+	return k.mostBytes() > r.room/2 || k.memory == unknownMemory
 }
 
 // A proof says whether the pages of a key show one moment.
@@ -96,7 +142,7 @@ func (r *redisSource) readPages(k *redisKey) (length int, _ proof, err error) {
 // pageSize is how many members to ask for. It goes by their mean size, but the server must have room even if all are the widest.
 func (r *redisSource) pageSize(k *redisKey, length int) int {
 	size := min(pageBytes/(1+k.memory/max(length, 1)), mostMembersInPage)
-	if k.mostBytes() > r.room/2 || k.memory == unknownMemory {
+	if r.mayLackRoom(k) {
 		size = min(size, r.room/2/redisTypes[k.kind].widest)
 	}
 	return max(size, 1)

@@ -22,7 +22,7 @@ type importer struct {
 	window   *window
 	count    func(Loaded) error
 	room     meshRoom
-	largeOwn func() (map[string]nameSet, error) // the members of each large key
+	largeOwn func() (map[string]*ownMembers, error)
 
 	mu    sync.Mutex
 	large map[string]*largeKey

@@ -78,3 +78,6 @@ func (im *Import) End() {
 
 // HasBeenAddedTo reports whether a row of a loaded stream shows that an app has added an entry since.
 func HasBeenAddedTo(name, value string) bool { return name == tailRow && value != "" }
+
+// ShowsDeletion reports whether a row shows that XDEL has removed an entry.
+func ShowsDeletion(name string) bool { return name == deletedRow }

@@ -4,10 +4,7 @@ Promise (docs/cli.md): "It exits with 0 only for a whole and true copy"; "If a r
 Steps: import a server's stream of 5,000 with a group, with --keep-existing, and interrupt that. An app does its usual XADD and
 EXPIRE on the key. Run the import again. The control's app sends only the XADD.
 Expected: 5,001 entries and the group, or exit 1. Seen: exit 0, some hundred entries and no group. The note is the one that any
-whole stream gets. A list fares the same after RPUSH and EXPIRE.
-Cause: the only mark of an unfinished key is its deadline (large.go), which EXPIRE and PERSIST replace. begin could still see that
-the key has some of the import's own rows and lacks later ones, but look stops at the deadline.
-0.6.0 has the bug too, with no need for the EXPIRE: this is what is left of second-import-passes-half-a-stream.
+whole stream gets.
 """
 
 import signal

@@ -22,7 +22,7 @@ The model had no cut merges, bytes or speed. So `test/lives/holds.go` runs rando
 - **An add joins a held life even if that has a deadline, and takes the deadline away.** The model began a new life there. With `RPUSH`, `EXPIRE` and receipts that lag by ten pops, the head filled its 32 KiB within 1,000 jobs, and that test took two minutes. It now stays under 500 bytes. The price: until a split is noticed, such a push renews the other side's items of that life, and beats its `EXPIRE`, as a `PERSIST` would.
 - **A held job that another type has beaten waits.** Listing it as a conflict at once would do so for a job whose receipt is on its way. Dropping it would lose one that is released. One whose life ran past its deadline is a conflict at once, or a `DEL` could not rid `ATOLL.POPPED` of it.
 - **A hold's entry leaves the job's value out,** unless the push is a record that only some keepers may have.
-- **A `DEL` after a read leaves the held jobs' records out of its removal.** The model, and my first build, removed the other members one by one. [That was wrong](../bugs/holds-changed-other-merges.md). Each store must judge all members after such a removal, so past 10,000 it is a plain one, and takes held jobs.
+- **A `DEL` after a read removes the other members one by one,** as in the model. Past 10,000 it is a plain one, and takes held jobs. This has [two open bugs](../bugs/holds-changed-other-merges.md). One removal that leaves out the held jobs' records mended both, but [shut a queue and stalled an island](../bugs/removals-that-spared-held-jobs.md), so it was undone. It is in `holds-spared-by-a-removal.patch`.
 
 ## Cost
 

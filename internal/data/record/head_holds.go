@@ -55,10 +55,8 @@ func (h *Head) ShowsAny(births []frontier.Dot) bool {
 
 // Rejoinable is the birth of a held life that an add may join, or zero. Otherwise each pop whose receipt is late would leave a life in the head.
 func (h *Head) Rejoinable(held Births) frontier.Dot {
-	for _, birth := range h.Hidden(held) {
-		if !anyOf(h.removals, func(r *removal) bool { return r.lives.Has(birth) }) { // or a busy life would gather those without end
-			return birth
-		}
+	if hidden := h.Hidden(held); len(hidden) > 0 {
+		return hidden[0]
 	}
 	return frontier.Dot{}
 }

@@ -100,14 +100,9 @@ func (s State) Released(try TryName, dot frontier.Dot) State {
 	return s.with(dot, s.only(func(a *Sibling) bool { return !a.holdsFor(try) }).siblings...)
 }
 
-// HeldCells is the records that have written those of s.
-func (s State) HeldCells() (records frontier.Frontier) {
-	for i := range s.siblings {
-		if a := &s.siblings[i]; s.isHeld(a) {
-			records = records.Add(only(a.Dot))
-		}
-	}
-	return records
+// HoldsCellIn reports whether one of some records has written a held cell of s.
+func (s State) HoldsCellIn(records frontier.Frontier) bool {
+	return anyOf(s.siblings, func(a *Sibling) bool { return records.Has(a.Dot) && s.isHeld(a) })
 }
 
 // WithoutValuesOf is a row for the entry of a hold, or of its end. It leaves out the values that some records have brought to every keeper.

@@ -129,6 +129,9 @@ func (s *sequencer) runOnHead(st *step, state record.State, w record.Write) reco
 		s.add(op.Key, next, s.unaged(state, hidden))
 		return result
 	}
+	if op.Deletes() && s.removeAroundHolds(st, &head) {
+		return result
+	}
 	next, hidden := s.removed(st, state.Clone(), &head, w)
 	if !op.Deletes() { // the head takes a record with nothing in it, so that one entry has both writes
 		s.add(op.Key, record.State{}, hidden)
@@ -172,7 +175,7 @@ func (s *sequencer) removed(st *step, state record.State, head *record.Head, w r
 		s.takeRowsAhead(st, head, unheld)
 	}
 	w.Dot = s.builder.Next()
-	next, hidden = head.Removed(state, &st.op, unheld.Union(s.sparedHolds(&st.op, head)), w)
+	next, hidden = head.Removed(state, &st.op, unheld, w)
 	return next, s.unaged(state, hidden)
 }
 

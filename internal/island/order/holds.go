@@ -216,7 +216,7 @@ func (s *sequencer) takeHeld(st *step, state record.State) (wrote bool) {
 			break
 		}
 		for _, h := range holds {
-			if len(e.row([]byte(row)).HeldCells().Intersect(unheld)) > 0 {
+			if e.row([]byte(row)).HoldsCellIn(unheld) {
 				e.settleRow([]byte(row), h.Try, true)
 			}
 		}
@@ -237,20 +237,24 @@ func (s *sequencer) replaces(op *record.Op, state record.State) bool {
 	return state.Meets(op) || op.Kind == record.Del && (op.Cond == record.Always || op.Cond == record.Derived)
 }
 
-// sparedHolds is the records that a delete must leave out of its removal if it goes by a read. Those have written the held members,
-// which a RENAME has not copied, and a worker that drains a list has not had. Each store then judges every member, so they must be few.
-func (s *sequencer) sparedHolds(op *record.Op, head *record.Head) (records frontier.Frontier) {
-	if !op.Deletes() || !s.hasRead(op.Key) || !head.Type.CanHold() {
-		return nil
+// removeAroundHolds removes the members of a key one by one, for a delete that goes by a read. A removal in the head would take the held
+// ones too, which a RENAME has not copied, and a worker that drains a list has not had. It reports false if none is held, or the members are too many.
+func (s *sequencer) removeAroundHolds(st *step, head *record.Head) bool {
+	if !s.hasRead(st.op.Key) || !head.Type.CanHold() {
+		return false
 	}
-	d := s.draftOf(op.Key, head)
-	if !head.ShowsAny(d.holds.Lives()) || max(d.Len(), d.holds.Len()) > MaxMovedMembers {
-		return nil
+	d := s.draftOf(st.op.Key, head)
+	if !head.ShowsAny(d.holds.Lives()) || d.Len() > MaxMovedMembers || d.Bytes() > 2*maxMovedBytes {
+		return false
 	}
-	for row := range d.holds.From("") {
-		for _, cell := range s.state(&step{op: record.Op{Key: []byte(row)}}).HeldCells() {
-			records = records.Add(cell)
-		}
+	members := make([]collection.Member, 0, d.Len())
+	for name := range d.From("") {
+		members = append(members, collection.Member{Name: name})
 	}
-	return records
+	if s.payFor(0, workSteps, len(members)) {
+		s.writeMembers(st, record.OpenOp(head.Type, st.op.Key, 0), record.Del, members, record.TryName{})
+		s.opened.edit.Deletes = true
+		s.closeRows()
+	}
+	return true
 }

@@ -128,7 +128,6 @@ func TestAHeldItemMeetsOtherWrites(t *testing.T) {
 		"a push x; b merge; b del; a hold; a release; a merge": "[] [] missing",
 
 		"a push x; b merge; a hold; a push y; b expire; a receipt; a merge; a late": "[y] []",
-		"a push x z; b merge; b lset2; a hold; a drain; a receipt; a merge":         "[y] []",
 		"a push x; b merge; a hold; b hold; b release; a merge":                     "[] [x] missing",
 		"a push x; b merge; a hold; b hold; b release; a merge; a release":          "[x] []",
 		"a push x; b merge; a hold; b hold; b receipt; a merge; a release":          "[] [] missing",
@@ -150,8 +149,6 @@ func TestAHeldItemMeetsOtherWrites(t *testing.T) {
 				h.do(popOf(false, 1))
 			case "lset":
 				h.do(insertOf(collection.Over, 0, "y")...)
-			case "lset2":
-				h.do(insertOf(collection.Over, 1, "y")...)
 			case "del":
 				h.do(del)
 			case "set":
@@ -426,15 +423,15 @@ func BenchmarkBlockedPop(b *testing.B) {
 	}
 }
 
-func TestADrainBesideHeldItemsWritesOnlyTheHeadAndKeepsItSmall(t *testing.T) {
+func TestDrainsBesideHeldItemsKeepTheHeadSmall(t *testing.T) {
 	h := newPopHost(t, 1, new(int64(1e12)))
 	for n := range uint64(300) {
 		h.now = h.work.restUntil
 		h.do(pushOf(collection.Right, slices.Repeat([]string{"x"}, 20)...))
 		h.try(new(tryOf(n+1, h)), 1)
-		drain := h.do(record.Op{Kind: record.Select, Key: mergedKey, Value: collection.All(record.TypeList, mergedKey).Append(nil)}, record.Op{Kind: record.Del, Key: mergedKey})
-		if records := drain.Range.Last - drain.Range.First; records > 4 || len(h.items()) > 0 {
-			t.Fatalf("drain %d takes %d records, and leaves %v", n, records, h.items())
+		h.do(record.Op{Kind: record.Select, Key: mergedKey, Value: collection.All(record.TypeList, mergedKey).Append(nil)}, record.Op{Kind: record.Del, Key: mergedKey})
+		if len(h.items()) > 0 {
+			t.Fatalf("drain %d leaves %v", n, h.items())
 		}
 		if h.settle(tryOf(n, h), true, ""); n%10 == 9 {
 			h.tidyAll(&record.Holders{Here: h.held})
@@ -485,5 +482,22 @@ func TestThePlaceOfAnyPageOfHeldMembersFitsAnOp(t *testing.T) {
 	op := collection.HeldOp(key, record.AppendRowKey(nil, record.TypeSortedSet, key, make([]byte, record.TypeSortedSet.MaxNameBytes())))
 	if err := op.Check(); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestADrainLeavesNoLifeOrRangeForEachHeldItem(t *testing.T) {
+	for _, c := range []struct{ drains, held int }{{50, 1}, {1, 1000}} {
+		h := newPopHost(t, 1, new(int64(1e12)))
+		for n := range c.drains {
+			for range c.held + 1 {
+				h.now = h.work.restUntil
+				h.do(pushOf(collection.Right, "x"))
+			}
+			h.try(new(tryOf(uint64(n+1), h)), int64(c.held))
+			h.do(record.Op{Kind: record.Select, Key: mergedKey, Value: collection.All(record.TypeList, mergedKey).Append(nil)}, record.Op{Kind: record.Del, Key: mergedKey})
+		}
+		if size := h.store.State(mergedKey).Size(); size > 500 || len(h.items()) > 0 {
+			t.Errorf("%+v: the head has %d bytes, and %v are left", c, size, h.items())
+		}
 	}
 }

@@ -77,7 +77,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 ### Data and merges
 
-- [What keepers remember of collections for a written-off site](decisions/residue-of-dropped-lives.md)
+- [What keepers remember of collections for a written-off site](decisions/residue-of-dropped-lives.md) (undone)
 - [A blocked pop holds its job in its row](decisions/holds.md)
 - [A carried file is a merge that was cut short](decisions/carrying.md)
 - [A key's state](decisions/key-state.md)
@@ -464,6 +464,7 @@ By the name of the file.
 - [A forgotten site's earlier write undid a freed delete](bugs/forgotten-site-undid-a-delete.md)
 - [An export left formulas live after a line break](bugs/formula-after-line-break.md)
 - [A new mesh takes the slower of its first two clocks](bugs/founding-takes-the-slower-clock.md)
+- [The string of a site that was founded apart lost to an earlier set](bugs/founded-apart-string-lost-to-a-set.md)
 - [A freed delete beat a late site's adds](bugs/freed-delete-beat-a-late-sites-adds.md)
 - [Reads miss a write whose holders are frozen (open)](bugs/frozen-holders.md)
 - [A full disk forgot a new password](bugs/full-disk-forgot-the-password.md)
@@ -784,6 +785,7 @@ By the name of the file.
 - [`RESET` left a ceiling and a refused token](bugs/reset-kept-a-ceiling.md)
 - [A restart made a cache serve a value that it was refusing as too old](bugs/restart-cleared-a-caches-debt.md)
 - [A restart turned a debt into a merge's backlog](bugs/restart-cleared-a-debt.md)
+- [A restart ended a set that a written-off site had brought back](bugs/restart-ended-a-returned-set.md)
 - [A restart in a split forgot a gap](bugs/restart-forgot-a-gap.md)
 - [A restart forgot an increment whose reply was not delivered](bugs/restart-forgot-undelivered-reply.md)
 - [A keeper's restart changed the versions of keys that nobody wrote](bugs/restart-lifted-versions.md)

@@ -6,8 +6,10 @@
 
 **Cause.** Rows were left to their head. But the removal's marker had been freed, and the head that came back had none of the facts that the others had added and dropped.
 
-**Fix.** Rows are compared with the exact list of freed keys. That list also keeps a [residue](../decisions/residue-of-dropped-lives.md) of lives and heads, which the host puts back. `Head.Since` also missed a revival in a head whose context had lost the floor's dots.
+**Fix.** Rows are compared with the exact list of freed keys. `Head.Since` also missed a revival in a head whose context had lost the floor's dots.
 
-**Tests.** `TestAWrittenOffIslandMergesByTheUsualRules`, `TestAWrittenOffIslandLosesNothingAndAllKeepersAgree`, and the case.
+**Left open.** Members still miss a freed deadline, emptying or string. A [residue](../decisions/residue-of-dropped-lives.md) of those was undone, since it lost data.
 
-**Cost.** See the decision.
+**Tests.** `TestAWrittenOffIslandMergesByTheUsualRules`, `TestAWrittenOffIslandLosesNothingAndAllKeepersAgree`. `TestOpenAWrittenOffIslandsWritesMissWhatWasFreed` and the case are expected to fail.
+
+**Cost.** One lookup for each row that comes to a store which has none, while the list has entries.

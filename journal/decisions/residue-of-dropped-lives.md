@@ -1,5 +1,7 @@
 # What keepers remember of collections for a written-off site
 
+**Undone.** Keepers keep no residue today. The last section says why, and [the patch](residue-of-dropped-lives.patch) has the code.
+
 **Problem.** Lives are dropped and heads freed without a written-off site. Its head then brings a life back without its deadline, its emptying, or the string that had beaten it. A randomised test plays each history with and without the write-off. Of 3,000, 36 brought a value back, 10 lost one, and 7 left keepers that differed.
 
 | Option | Verdict |
@@ -18,3 +20,17 @@ Members go by the exact list and never by the table. A site that is founded apar
 - A count from nothing ranks at the floor's time, which has moved on. So it can beat the site's earlier `SET`, which is then listed.
 
 **Cost.** Only while the list has room: two lookups for each write of a collection, on the host and in each store, and three to six entries for each freed collection. Rows that a chore has wiped no longer take one. Between the merge and the chore, a read can show what the head said without its residue.
+
+## Why it was undone
+
+A tester found three faults on the real programs. The randomised test never limits the list and never restarts, so it saw none.
+
+- [A restart ended a living set](../bugs/restart-ended-a-returned-set.md). That is a loss in a whole mesh, and worse than the bug that the residue mended.
+- [A later string lost to an earlier set](../bugs/founded-apart-string-lost-to-a-set.md).
+- It worked only on a new mesh. On any other, the host drops the waiting lives before `limitFreedList` gives the list room (`written-off-sites-members-merge-wrongly-on-a-used-mesh`).
+
+What stays: rows are judged by the exact list, a rescue ends an outlived write on every keeper, survivors list the rows, and wiped cells of a renewed life are archived.
+
+Without the residue, 3,000 histories have no keepers that differ. In 19 a value is back or the key differs, which the test logs as expected failures. In one, past the 500 that CI plays, a member is lost that the residue had kept. It seems to expire by its own site's deadline, since the others' `PERSIST` has been freed. `TestOpenAWrittenOffIslandsMemberMissesAFreedPersist` has that history.
+
+A second try must make the residue the same on every keeper, whatever its room and restarts, and apply it only in the merge that brings the life back.

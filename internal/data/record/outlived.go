@@ -10,7 +10,7 @@ import (
 // have gone on counting on its value. That loses to the delete, as it would have with the marker. A store that has no sibling for the key
 // can tell, and takes the write as a loser. The record that archives it ends it on the other nodes.
 
-// Outlived splits s, which has come to a holder of f that has no cell of its key, into a state and such losers.
+// Outlived splits s, which has come to a holder of f that has no sibling for its key, into a state and such losers.
 // No freed delete of the key is later than freedAt.
 func (f *Floor) Outlived(s, held State, freedAt func() int64) (rest State, losers []Sibling) {
 	for _, a := range s.siblings {
@@ -18,7 +18,7 @@ func (f *Floor) Outlived(s, held State, freedAt func() int64) (rest State, loser
 			continue
 		}
 		early := a.base.stamp < f.FreesBefore() && f.whole() && f.endsCell(&a, freedAt())
-		if early || a.base.exists && a.in == (membership{}) && !held.Written() && f.Records.Has(a.base.dot) { // a head judges what else became of a row's base
+		if early || a.base.exists && a.in == (membership{}) && f.Records.Has(a.base.dot) { // a head judges what else became of a row's base
 			losers = append(losers, a.losing(rank{max(a.base.stamp, f.Latest()), a.base.freedDelete()}, outranked))
 		}
 	}

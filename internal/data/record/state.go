@@ -230,11 +230,10 @@ func (s State) exists() bool {
 
 // showsHead reports whether a collection outranks all the cells of s. It may have no member.
 func (s State) showsHead() bool {
-	return s.HasHead() && (!s.HasCell() || s.view().underHead)
+	return s.HasHead() && (!s.hasCell() || s.view().underHead)
 }
 
-// HasCell reports whether any sibling is no part of a head, and no husk.
-func (s State) HasCell() bool {
+func (s State) hasCell() bool {
 	return anyOf(s.siblings, func(a *Sibling) bool { return !a.isOpaque() })
 }
 

@@ -288,7 +288,7 @@ func (g Gone) has(a *Sibling, births []frontier.Dot) bool {
 
 // stringsLeft is for the write at dot of a collection whose rank is top. It gives the cells that stay, and the losers to archive.
 func (s State) stringsLeft(op *Op, top rank, dot frontier.Dot) (left, hidden []Sibling) {
-	if !s.HasCell() {
+	if !s.hasCell() {
 		return nil, nil
 	}
 	v := s.view()

@@ -46,15 +46,6 @@ func (s *sequencer) rescue(st *step, orphan []record.Sibling) {
 	s.add(st.op.Key, next, orphan)
 }
 
-// withResidue first logs what had become of the lives that a written-off node has brought back.
-func (s *sequencer) withResidue(key []byte, state record.State) record.State {
-	state, lacked := s.store.WithResidue(key, state, s.heads.of(state), s.builder.Next())
-	if lacked {
-		s.add(key, state, nil)
-	}
-	return state
-}
-
 // floorFor is the floor that an op's blank base comes from.
 func (s *sequencer) floorFor(op *record.Op, state record.State) *record.Floor {
 	if op.Kind != record.Incr || state.Written() || s.turns.under == record.NoFloor {

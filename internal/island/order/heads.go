@@ -33,7 +33,7 @@ func (s *sequencer) overHead(st *step, state record.State) record.State {
 	if st.op.Cond == record.IfVersion && s.heads.of(state).Type.CanHold() {
 		s.noteRead(st.op.Key)
 	}
-	state = s.withMembers(st, s.withResidue(st.op.Key, state))
+	state = s.withMembers(st, state)
 	if record.Due(s.livingHead.Due(), s.clock.Now) {
 		s.turns.inherit(st.op.Key, state)
 		head := s.endingRuns(st, &s.livingHead)

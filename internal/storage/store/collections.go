@@ -176,7 +176,7 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 	row := s.states.cell(*slot).row()
 	state, _ := s.states.decode(&s.collections.coder, rest)
 	if !isRow {
-		s.noteHead(s.change(e.Key, func(m *members) { s.followHead(m, state) }), e.Key, row)
+		s.noteHead(s.change(e.Key, func(m *members) { s.followHead(m, state) }), row)
 		return
 	}
 	changed, owner := s.states.log.rowChanged, record.Owner(e.Key)
@@ -202,9 +202,9 @@ func (s *Store) noteRow(m *members, key []byte, state record.State) {
 }
 
 // noteHead ends the following of an entry for the head in a row.
-func (s *Store) noteHead(m *members, key []byte, row int) {
+func (s *Store) noteHead(m *members, row int) {
 	s.collections.owners.add(row)
-	if s.states.idle.note(row, m.misstated || m.head.MayBeIdle() || s.history.floors.freed.completes(key, &m.head)); m.suspected() {
+	if s.states.idle.note(row, m.misstated || m.head.MayBeIdle()); m.suspected() {
 		s.states.suspects.add(row)
 	}
 }

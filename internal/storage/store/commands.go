@@ -66,7 +66,7 @@ func (s *Store) joinCommand(entries []record.Entry, hashes []uint64, digests []r
 		}
 		m = s.change(key, func(m *members) { s.followCommand(m, rows, head.state) })
 	}
-	s.noteHead(m, key, head.row)
+	s.noteHead(m, head.row)
 	clear(rows)
 	return true
 }

@@ -37,7 +37,7 @@ func (f *floors) add(note *record.Sibling) {
 		if f.noted != nil {
 			floor = floor.Join(f.noted)
 		}
-		f.noted, f.freed.setBack = floor, floor.Era > 0
+		f.noted = floor
 		f.behind.Store(true)
 	}
 }
@@ -63,7 +63,7 @@ func (f *floors) enforce(held frontier.Frontier) {
 // outlived is record.Floor.Outlived, for any state that is Above the floor.
 func (f *floors) outlived(key []byte, s, held record.State) (rest record.State, losers []record.Sibling) {
 	floor := f.get()
-	if len(floor.Records) == 0 || held.HasCell() {
+	if len(floor.Records) == 0 || held.Written() {
 		return s, nil
 	}
 	if !record.IsRow(key) {

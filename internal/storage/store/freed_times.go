@@ -2,9 +2,7 @@ package store
 
 import (
 	"slices"
-	"sync/atomic"
 
-	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 )
@@ -15,15 +13,11 @@ import (
 // The latest keys are listed exactly, as far as there is room. The others each raise a few slots of a table, so the
 // least of a key's slots is never too early. It may be too late, and stores may differ in that. A write from
 // before such deletes can then go to the history, though it need not have.
-//
-// The list is also the record.Residue. Those numbers are below zero there, so they raise no slot.
 type freedTimes struct {
 	table []int64
 
 	listed  map[record.Digest]int64
 	order   []record.Digest // the oldest first
-	lists   atomic.Bool     // any
-	setBack bool            // the mesh clock has been, so a new life may have an earlier stamp than a freed marker
 	limited bool
 	most    int
 }
@@ -54,21 +48,16 @@ func (t *freedTimes) raiseSlots(digest record.Digest, stamp int64) {
 	}
 }
 
-func (t *freedTimes) hasRoom() bool { return !t.limited || t.most > 0 }
-
 func (t *freedTimes) list(digest record.Digest, stamp int64) {
-	if !t.hasRoom() {
+	if t.limited && t.most == 0 {
 		t.raiseSlots(digest, stamp)
 		return
 	}
 	if t.listed == nil {
 		t.listed = map[record.Digest]int64{}
 	}
-	if earlier, had := t.listed[digest]; had {
-		t.listed[digest] = max(earlier, stamp)
-	} else {
-		t.listed[digest] = stamp
-		t.lists.Store(true)
+	earlier, had := t.listed[digest]
+	if t.listed[digest] = max(earlier, stamp); !had {
 		t.order = append(t.order, digest)
 		t.trim(1)
 	}
@@ -82,7 +71,6 @@ func (t *freedTimes) trim(count int) {
 	}
 	if len(t.order) == 0 {
 		t.listed, t.order = nil, nil
-		t.lists.Store(false)
 	}
 }
 
@@ -98,57 +86,12 @@ func (s *Store) LimitFreedList(bytes int64) {
 
 // note is told of each change to a key's state.
 func (t *freedTimes) note(key []byte, before, after record.State) {
-	if t.hasRoom() {
-		before.LeaveResidue(key, after, t)
-	}
 	if after.Written() {
 		return
 	}
-	if stamp, ok := before.GoneSince(); ok && stamp > 0 {
+	if stamp, ok := before.GoneSince(); ok {
 		t.list(record.DigestOf(key), stamp)
 	}
-}
-
-const residueZero = -1 << 62
-
-// Get is that of record.Residue.
-func (t *freedTimes) Get(name record.Digest) int64 {
-	if value := t.listed[name]; value < 0 {
-		return value - residueZero
-	}
-	return 0
-}
-
-// Keep is that of record.Residue.
-func (t *freedTimes) Keep(name record.Digest, value int64) {
-	if value > 0 {
-		t.list(name, residueZero+value)
-	}
-}
-
-// FreedAt is that of record.Residue.
-func (t *freedTimes) FreedAt(key record.Digest) int64 {
-	if t.setBack {
-		return 0
-	}
-	return t.listed[key]
-}
-
-func (t *freedTimes) completes(key []byte, head *record.Head) bool {
-	return t.listed != nil && head.LacksResidue(key, t)
-}
-
-// WithResidue is record.Head.WithResidue, and false if the head lacks none. As a rule it takes no lock.
-func (s *Store) WithResidue(key []byte, state record.State, head *record.Head, dot frontier.Dot) (next record.State, ok bool) {
-	t := &s.history.floors.freed
-	if !t.lists.Load() {
-		return state, false
-	}
-	defer s.mu.read().RUnlock()
-	if !t.completes(key, head) {
-		return state, false
-	}
-	return head.WithResidue(state, key, t, dot), true
 }
 
 // of is 0 only for a key that has never been freed.

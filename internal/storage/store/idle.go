@@ -123,7 +123,7 @@ func (t *tidyTurn) lookAtLives(key []byte, holders *record.Holders, held frontie
 	}
 	var drops []record.Dropped
 	var waits [record.HeldAway + 1]bool
-	shown, onHold, needsWord := m.shown.Lives(), m.holds.Lives(), m.misstated || s.history.floors.freed.completes(key, &m.head)
+	shown, onHold, needsWord := m.shown.Lives(), m.holds.Lives(), m.misstated
 	forRoll := 0
 	for _, l := range m.head.Lives() {
 		switch hold := holders.Hold(l.Births, l.Notice); {

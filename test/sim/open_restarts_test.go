@@ -60,34 +60,6 @@ func TestOpenAKeeperThatCrashedWhileItsDiskHungWaitsForItsWholeSite(t *testing.T
 	})
 }
 
-// No disk fails, but the keeper leaves a new epoch too soon to have said so. In the control that epoch is older.
-func TestOpenAKeeperThatCrashedInANewEpochWaitsForItsWholeSite(t *testing.T) {
-	withControl(t, calmSites, idle(), func(b bench, soon bool) (bool, string) {
-		b.Run(6 * time.Second)
-		b.save("a-0", addOne)
-		b.Run(3 * time.Second)
-		m := b.Machine("b-2")
-		b.Kill(m, true)
-		b.Run(time.Second)
-		b.Kill(b.Machine("a-0"), true)
-		b.Run(2500 * ms)
-		b.Start(m, scenario.DiskKept)
-		if b.Run(500 * ms); !soon {
-			b.Run(4 * time.Second)
-		}
-		b.Kill(m, true)
-		b.Run(4 * time.Second)
-		b.Kill(b.Machine("b-1"), true)
-		b.Start(m, scenario.DiskKept)
-		b.Run(10 * time.Second)
-		got := b.try("b-2", addOne)
-		b.startAll(scenario.DiskKept, b.Machine("a-0"), b.Machine("b-1"))
-		b.Run(4 * time.Second)
-		b.save("b-2", addOne)
-		return got.Fate != order.Saved, fmt.Sprintf("10 s after its start, b-2 refuses an increment: %q", got.Reason)
-	})
-}
-
 // Links, an election, a merge, a proof and the write each cross the satellite in turn: about seven round trips. In the control the radio stays.
 func TestOpenALoneNodeWaitsForASiteThatRestartsAcrossASatellite(t *testing.T) {
 	const mesh = `

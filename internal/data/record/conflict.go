@@ -75,8 +75,12 @@ func (s State) losers(archived []Sibling) []Sibling {
 		if !s.Written() && !s.IsZero() { // its marker was freed before this loser was archived
 			return a.dismisses()
 		}
-		if a.loss.cause == overran || a.lostToFreed() { // a renewal may have brought it back, or no sibling shows what beat it
+		if a.loss.cause == overran { // a renewal may have brought it back
 			return s.HasSibling(a.Dot)
+		}
+		if a.lostToFreed() { // no sibling shows what beat it. An overdraft looks the same, but the sibling at its dot is the stock
+			own := s.sibling(a.Dot)
+			return own != nil && !own.base.isStock()
 		}
 		if a.loss.cause == lapsed { // it stays if another island brings the value back, or it would return with the next write
 			return !s.hasSeen(a.loss.dot)

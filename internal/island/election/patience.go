@@ -18,6 +18,8 @@ import (
 const (
 	// Once a lost path is back, views join in rejoinTrips round trips. Writes that were on their way are answered resendTrips later.
 	rejoinTrips, resendTrips = 2, 3
+	// They also wait for a batch and for three syncs in turn, which a proof does not. On a short path that is most of their time.
+	saveTime = 100 * time.Millisecond
 	// Others can open an epoch after a freeze of longFreeze, but only if they have been unserved for MaxAge.
 	longFreeze = timers.LeastWait + 200*time.Millisecond
 )
@@ -47,7 +49,7 @@ func (e *Elector) Proved(now time.Duration, p fresh.Proof, roundTrip time.Durati
 		e.hostlessAt = now
 	} else if p.Serial != e.serial && p.Epoch == e.following.Epoch.Tag() {
 		e.serial, e.provedAt = p.Serial, now
-		if e.hostlessAt-e.servedAt <= fresh.MaxAge+rejoinTrips*roundTrip || now-e.hostlessAt >= resendTrips*roundTrip {
+		if e.hostlessAt-e.servedAt <= fresh.MaxAge+rejoinTrips*roundTrip || now-e.hostlessAt >= resendTrips*roundTrip+saveTime {
 			e.servedAt, e.overslept = now, false
 		}
 	}

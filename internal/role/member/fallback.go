@@ -30,7 +30,7 @@ func (f fallback) equal(other fallback) bool {
 // fallbacks is one run's part in that. A crash leaves either saved, or that of the last meta.
 type fallbacks struct {
 	saved     fallback
-	inherited []string // the lenders of the last run
+	inherited []string // the lenders of the last run, until a reminder makes a loan of them
 	reminded  bool     // it has had any reminder of that run by now
 	stopped   bool
 

@@ -162,13 +162,32 @@ func (n *Node) hasForgotten(l loans) bool {
 	return n.view.Absent == 0 || !slices.ContainsFunc(l.leaders, func(id string) bool { return id == "" || slices.Contains(known, id) })
 }
 
+// findLeaders takes a loan that needs all its lenders, since their epoch is unknown. If they lead the open one,
+// that has named all that they hold. Either will then do, as if the last run had saved it.
+func (n *Node) findLeaders(l *loans) {
+	if len(l.leaders) > 0 || len(l.lenders) == 0 || !n.elector.Open() {
+		return
+	}
+	o := n.elector.Following()
+	leaders := []string{o.Epoch.Host, o.Standby}
+	if o.Partial == nil && !slices.ContainsFunc(l.lenders, func(id string) bool {
+		m := n.view.Member(id)
+		return m == nil || m.Standing < view.Owing || !slices.Contains(leaders, id)
+	}) {
+		l.leaders = leaders
+	}
+}
+
 func (n *Node) stepLenders(now time.Duration) {
 	l := &n.lenders
 	for _, leaders := range n.barrier.TakeReminded() {
 		l.unmet = withLoans(l.unmet, loans{leaders: leaders})
-		if lenders := n.fallbacks.inherited; len(lenders) > 0 {
-			l.unmet = withLoans(l.unmet, loans{lenders: lenders})
+		if lenders := n.fallbacks.inherited; len(lenders) > 0 { // once, since their copies only grow
+			l.unmet, n.fallbacks.inherited = withLoans(l.unmet, loans{lenders: lenders}), nil
 		}
+	}
+	for i := range l.unmet {
+		n.findLeaders(&l.unmet[i])
 	}
 	l.unmet = slices.DeleteFunc(l.unmet, func(old loans) bool { return n.repay(now, old) })
 	if len(l.unmet) > 0 && n.settledAt(now) {

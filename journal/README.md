@@ -180,6 +180,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 ### Scale and speed
 
+- [A large site holds on to a late feed, but not for ever](decisions/holding-on-to-the-feed.md)
 - [How workers wait](decisions/workers-wait-in-lines.md)
 - [Three keepers a site, and caches that do not cache](decisions/keepers-and-caches.md)
 - [Leaves: a cache that misses its turn is its keepers' business](decisions/leaves.md)
@@ -261,6 +262,7 @@ By the name of the file.
 
 - [A capped stream grew past a full store's limit](bugs/a-capped-stream-passed-the-limit.md)
 - [A detour repeats and skips the entries of a reader that has crossed a split](bugs/a-detour-repeats-a-crossing-readers-entries.md)
+- [One dip of a link took large sites off the feed, and they could not come back (5.1)](bugs/a-dip-took-large-sites-off-the-feed.md)
 - [After a thin link fails, a gateway shows writes that its site gets up to 2 s later](bugs/a-gateway-shows-what-it-only-relayed.md)
 - [Each return of the host's site made one more origin](bugs/a-handover-lost-a-log.md)
 - [A job's ID and its taking disagreed (2.2, the host's side)](bugs/a-jobs-id-and-its-taking-disagreed.md)
@@ -463,8 +465,8 @@ By the name of the file.
 - [After `atoll forget`, `MGET` showed half an `MSET`](bugs/forget-showed-half-an-mset.md)
 - [A forgotten site's earlier write undid a freed delete](bugs/forgotten-site-undid-a-delete.md)
 - [An export left formulas live after a line break](bugs/formula-after-line-break.md)
-- [A new mesh takes the slower of its first two clocks](bugs/founding-takes-the-slower-clock.md)
 - [The string of a site that was founded apart lost to an earlier set](bugs/founded-apart-string-lost-to-a-set.md)
+- [A new mesh takes the slower of its first two clocks](bugs/founding-takes-the-slower-clock.md)
 - [A freed delete beat a late site's adds](bugs/freed-delete-beat-a-late-sites-adds.md)
 - [Reads miss a write whose holders are frozen (open)](bugs/frozen-holders.md)
 - [A full disk forgot a new password](bugs/full-disk-forgot-the-password.md)
@@ -686,6 +688,7 @@ By the name of the file.
 - [A node with no whole copy brought the end of a log, and `MGET` read across the gap](bugs/partial-log-tore-a-read.md)
 - [A parting closed links that worked](bugs/parting-closed-sound-links.md)
 - [A parting closed a sound link to a third site](bugs/parting-closed-the-way-round.md)
+- [Parts compressed far worse than one file, and did not fit](bugs/parts-compressed-worse-than-one-file.md)
 - [A value that lost only in passing stayed listed](bugs/passing-loser-stayed-listed.md)
 - [A path that dropped large packets stopped most of the mesh](bugs/path-drops-large-packets.md)
 - [A peer's pause counted as a break, and put off a failover (open)](bugs/pause-counted-as-a-break.md)
@@ -746,6 +749,7 @@ By the name of the file.
 - [A remembered password beat the environment's](bugs/remembered-password-beat-the-environment.md)
 - [A restarted keeper refused its apps once a site rejoined](bugs/reminder-barred-a-sound-keeper.md)
 - [A removal took the deadline off a set that was made anew](bugs/removal-took-a-new-sets-deadline.md)
+- [Removals that spared held jobs shut a queue and stalled an island](bugs/removals-that-spared-held-jobs.md)
 - [A removed entry held up the runs that followed it](bugs/removed-entry-held-up-later-runs.md)
 - [A removed member came back in a merge](bugs/removed-member-returned-in-a-merge.md)
 - [A `RENAME` lost a saved member of a set](bugs/rename-after-doubt.md)
@@ -896,6 +900,7 @@ By the name of the file.
 - [A starved host kept its office](bugs/starved-host.md)
 - [A starved keeper held its answers through two elections](bugs/starved-keeper-held-its-answers.md)
 - [A leaf was dropped under a load that all nodes shared](bugs/starved-leaf-was-dropped.md)
+- [Starved relays look like a path that keeps failing (5.7, traced and not changed)](bugs/starved-relays-look-like-a-failing-path.md)
 - [A starved run of `tidewater` broke three promises about answers](bugs/starved-tidewater-answered-wrongly.md)
 - [The status gave no cause for a link that could not be made](bugs/status-gave-no-cause.md)
 - [With a short timeout, the status called a sound node stuck](bugs/status-outlasted-short-timeout.md)
@@ -956,6 +961,7 @@ By the name of the file.
 - [Two partings at once closed a sound link](bugs/two-partings-closed-a-sound-link.md)
 - [Two pops in doubt each left their job to the other](bugs/two-pops-in-doubt-lost-their-job.md)
 - [Two silent nodes under different parents had a host unnoticed](bugs/two-silent-nodes-under-different-parents.md)
+- [Two storms that a shift of timing failed (parts of 6.1 and 6.9)](bugs/two-storms-that-a-shift-of-timing-failed.md)
 - [`NOT_SAVED` for a saved write, after a new disk or `forget`](bugs/unaccounted-folders.md)
 - [An uncertain DEL beat its session's later HSET, if the hash was made again](bugs/uncertain-del-beat-a-field-of-a-remade-hash.md)
 - [An uncertain EXPIRE ended its session's later members](bugs/uncertain-expire-ended-later-members.md)

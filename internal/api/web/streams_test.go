@@ -149,7 +149,11 @@ func TestAPopUnderAnIDGivesNoMoreThanTheIDCanKeep(t *testing.T) {
 	for i := range 30 {
 		a.expect(fmt.Sprint("SADD large ", i, strings.Repeat("m", 4000)), "1")
 	}
-	a.expect("ATOLL.ONCE all SPOP large 30", "[", "ATOLL.ONCE all SPOP large 30", "[", "SCARD large", "14", "SET after 1", "OK")
+	first := a.ask("ATOLL.ONCE all SPOP large 30")
+	if given := len(strings.Fields(first)); given != 16 {
+		t.Errorf("it gave %d members", given)
+	}
+	a.expect("ATOLL.ONCE all SPOP large 30", first, "SCARD large", "14", "SET after 1", "OK")
 }
 
 func TestTheDashboardShowsAStream(t *testing.T) {

@@ -38,3 +38,9 @@ The simulator's storms passed 32 new seeds with every checkpoint forced into par
 
 **Costs.** A disk with four times the store and 32 MiB writes checkpoints as before. A parcel may wait a second or two for a checkpoint on a smaller one, and writes wait for one when logs run out of room.
 Past 1 GiB, a 32nd of the disk is kept free, in place of 32 MiB.
+
+**Parts that fit are compared too.** A model-run tester of storage found that a folder in parts stayed so, as long as they fitted. After a merge of 3 MB of copied values they took 37 of 64 MiB,
+the limit went by them, and every `SET` was refused. The dry run had skipped the comparison to save time. It now always compares, which costs a second dry run when a folder in parts is cramped or has joined a large parcel.
+`disks/parts-stay-swollen-and-refuse-values` holds, with 52 MiB free, and `TestKeysThatCompressOnlySideBySideStayInOneFile` fails without the change.
+In one run of plain writes with no merge, the folder took 117,200 such keys before a refusal. The tester had seen 15,984, and 76,608 on 0.6.0.
+A folder that is neither cramped nor merging is still not measured, so its parts may be larger than one file would be.

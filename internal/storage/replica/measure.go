@@ -9,6 +9,7 @@ import (
 
 // The files bound the next checkpoint only if it compresses as they did. Parts may not: they separate keys that lay side by side
 // in one file or in a parcel. So a dry run comes first, and chooses the shape, if the folder is cramped or such keys are to go into parts.
+// Parts that fit may still be so swollen that they leave the store no room, so they are always compared with one file.
 
 // measureEvery is how long a measure is good for.
 const measureEvery = 5 * time.Second
@@ -49,7 +50,7 @@ func (r *Replica) dry(shape shape) dryRun {
 
 func (r *Replica) measureCheckpoint() {
 	c, b := &r.checkpoint, r.budget
-	logs, inPlace, hasParts := r.logBytes(), r.roomInPlace()-b.Reserve, c.parts > 0
+	logs, inPlace := r.logBytes(), r.roomInPlace()-b.Reserve
 	oneFile, inParts := shape{compressed: true}, shape{parts: cmp.Or(c.parts, b.Parts, b.PartsAtNeed)}
 	usual := inParts
 	if b.Parts == 0 {
@@ -57,7 +58,7 @@ func (r *Replica) measureCheckpoint() {
 	}
 	var found dryRun
 	r.run(CheckpointLane, func() error {
-		if found = r.dry(usual); found.beside <= b.Free && (hasParts || usual == oneFile) {
+		if found = r.dry(usual); found.beside <= b.Free && usual == oneFile {
 			return nil
 		}
 		if usual == oneFile {

@@ -68,10 +68,13 @@ func TestACheckpointInPartsNeedsNoSecondCopy(t *testing.T) {
 }
 
 func TestKeysThatCompressOnlySideBySideStayInOneFile(t *testing.T) {
-	for _, inParcel := range []bool{false, true} {
+	for _, c := range []struct {
+		inParcel bool
+		free     int64
+	}{{false, 1 << 20}, {true, 1 << 20}, {true, 6 << 20}} { // the last has room for the swollen parts
 		g, _ := start(t, 0)
 		g.budget.Parts = 16
-		if inParcel {
+		if c.inParcel {
 			g.addAll(history{g.write(1, record.Op{Key: []byte("first")})})
 			g.checkpointNow()
 		}
@@ -85,16 +88,16 @@ func TestKeysThatCompressOnlySideBySideStayInOneFile(t *testing.T) {
 				ops = append(ops, record.Op{Key: fmt.Append(nil, "inbox:", crew, ":", notice), Value: text})
 			}
 		}
-		if b := g.write(1, ops...); inParcel {
+		if b := g.write(1, ops...); c.inParcel {
 			g.AddParcel(g.now, g.history.parcel(1, 2))
 			g.wait(0)
 		} else {
 			g.addAll(history{b})
 		}
-		g.budget.Free = 1 << 20
+		g.budget.Free = c.free
 		g.fs.SetCapacity(g.fs.Used() + g.budget.Free)
 		if g.checkpointNow(); g.checkpoint.retry.failing() || g.count(disk.Checkpoint) != 1 || g.count(disk.Part) > 0 || !g.Files().PoorParts {
-			t.Errorf("in a parcel %v: it has %+v", inParcel, g.Files())
+			t.Errorf("%+v: it has %+v", c, g.Files())
 		}
 		newRig(t, g.fs.Synced(), g.history, 0).wantKept(g)
 	}

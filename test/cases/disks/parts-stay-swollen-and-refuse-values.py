@@ -5,7 +5,7 @@ Steps: two solo keepers, of which b has a disk of 64 MiB, hold 10 MB of photos. 
 After the merge it overwrites one small key. No node crashes.
 Seen: b's parts take over 30 MiB, and each SET gets "the store is full: the disk of b has room for 0 MiB". Plain writes with no merge show it too:
 a folder in parts took 15,984 such keys, where 0.6.0 took 76,608.
-Cause: c5bea98b compares the shapes only before the first parts, or if they do not fit (measureCheckpoint returns early with hasParts).
+Cause: a keeper compared the shapes only before the first parts, or if they do not fit (measureCheckpoint returns early with hasParts).
 The limit then goes by the swollen parts, and no later checkpoint tries one file.
 New since 0.6.0, which saves the SET.
 The control has values that compress by themselves. Needs root, for tmpfs in a mount namespace of its own.

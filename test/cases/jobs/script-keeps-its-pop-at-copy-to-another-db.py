@@ -3,7 +3,7 @@
 Promise (docs/commands.md): an error in a script "that Redis would not give undoes them all". Redis has a database 1, and SELECT 1 does undo.
 Steps: a script sends LPOP, and then COPY to DB 1. With --control it sends SELECT 1.
 Expected: the list keeps its job. Seen: "ERR DB index is out of range", and an empty list. bin/atoll-0.6.0 has the bug too.
-Cause: 73d580ca lets only SELECT undo, and took this command out of test/compat/undone_test.go. The manual names no such exception.
+Cause: only SELECT undoes a script with that error. The manual names no such exception.
 """
 
 from lib.byhand import judge

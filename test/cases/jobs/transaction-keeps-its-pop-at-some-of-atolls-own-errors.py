@@ -1,4 +1,4 @@
-"""A transaction or script that meets one of Atoll's own errors still keeps its pop, so the job is lost. These are left after 23c8eb84.
+"""A transaction or script that meets one of Atoll's own errors still keeps its pop, so the job is lost.
 
 Promise (docs/commands.md): "If a command passes a limit, or gets another error that Redis would not give, none takes effect."
 Of scripts: "One that Redis would not give undoes them all ... So does the lack of a library."

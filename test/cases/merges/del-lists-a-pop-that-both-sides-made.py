@@ -6,7 +6,7 @@ Steps, on two sites of two keepers:
 1. A list has two items. Split, and both sides pop the first. Heal, and wait 12 s. There is no conflict.
 2. DEL the key, make it a hash, and DEL it again.
 
-Seen: after the last DEL, every node lists a removal of the old list's item, with the time of the split. Found by fuzz3.py.
+Seen: after the last DEL, every node lists a removal of the old list's item, with the time of the split.
 bin/atoll-0.6.0 has the bug too. With --control only one side pops.
 
 Cause, a guess: the row keeps both pops' tombs. Once the head has had another type and is deleted, the lesser tomb passes for a loser.

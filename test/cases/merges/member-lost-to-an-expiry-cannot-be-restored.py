@@ -7,11 +7,11 @@ Steps, on three sites of two keepers:
 2. Sites a and b merge, and site c stays away. Wait 10 s. Each key is gone, and lists its members as conflicts.
 3. Restore one member of each key, and dismiss the other.
 
-Seen: each command gives 0 and changes nothing. In fuzz3.py that lasted for over a minute, and across restarts.
+Seen: each command gives 0 and changes nothing. In a random run that lasted for over a minute, and across restarts.
 bin/atoll-0.6.0 has the bug too. With --control site c merges too, and each gives 1.
 
 Cause, a guess from the code: such a cell's fate is overrun, so it stays in its row while an absent node may renew its life.
-The listing shows it, but the search for a version to restore does not. Since 9b0d1e9a the same was seen once for a removal under a SET.
+The listing shows it, but the search for a version to restore does not. The same was seen once for a removal under a SET.
 """
 
 from lib.case import SetupError, run, sleep

@@ -7,12 +7,12 @@ Steps, on two sites of two keepers, with no fault but one split:
 2. Heal, and wait 12 s. Each key lists the lost removal.
 3. SET each key to a string. A RENAME or COPY of a string over it does the same.
 
-Seen: none of the four lists it, on either site, and a restart does not bring it back. Lost values stay listed. Found by fuzz3.py.
+Seen: none of the four lists it, on either site, and a restart does not bring it back. Lost values stay listed.
 New: bin/atoll-0.6.0 keeps all four. With --control step 3 is a DEL and then the SET.
 
-Cause, from the code: since 9b0d1e9a a cell that only a SET has taken has the fate setOver, and stays in its row. Before, the tidier
+Cause, from the code: a cell that only a SET has taken has the fate setOver, and stays in its row. Before, the tidier
 dropped it with its rival tomb, which made the tomb an orphan. Now the tomb has no rival that shows, so it is no loser, and nothing
-catches it: 7cc26614's Spares and Orphaned cover a DEL and an expiry, but not this.
+catches it: Spares and Orphaned cover a DEL and an expiry, but not this.
 """
 
 from lib.case import SetupError, run, sleep

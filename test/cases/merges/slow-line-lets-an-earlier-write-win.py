@@ -11,7 +11,7 @@ Steps, on two sites of two keepers (about 3.5 minutes):
 Seen: the write that was over 2 minutes earlier wins 20 of 20. New: with bin/atoll-0.6.0 the later one wins 20 of 20.
 With --control site b reboots with right clocks.
 
-Cause: record.StampOver (06c2eec5) stamps the first write on the slow line, near the end of the old stamp's band. The other island
+Cause: record.StampOver stamps the first write on the slow line, near the end of the old stamp's band. The other island
 still has the old stamp. Once that is under farAhead ahead, or past, it uses the plain time, which is below the line until
 the band ends. So for up to 35 minutes, in which 0.6.0 was right again, the earlier write always wins. The journal's "Left" lacks this.
 """

@@ -11,7 +11,7 @@ Steps, on sites a and b:
 Seen: the key is 55 and has no deadline, so it never ends. New for IFLOST: with bin/atoll-0.6.0 the key is gone, and 148 is listed.
 With --control the app moves with an ordinary token only.
 
-Cause, from the code: since 25a7247c every key is in doubt, so the increment is added to any delete before the ceiling, also another
+Cause, from the code: every key is in doubt, so the increment is added to any delete before the ceiling, also another
 app's. The EXPIRE's pin overrules only the session's own writes, so the deadline stays with the life that was deleted.
 """
 

@@ -11,7 +11,7 @@ Seen: TRYAGAIN "the key is still on its way from the other side of a merge", and
 the other side's changes. At 600 ms and 0.5 Mbit/s, refusals last for 11 to 18 s, and an app saves a fifth as many writes.
 New: bin/atoll-0.6.0 refuses none. With --control the same writes have no ID.
 
-Cause: completeID (order/unmerged.go, 666b74d1) asks the other side about each ID until the list has come, and a write waits only 1 s for
+Cause: completeID (order/unmerged.go) asks the other side about each ID until the list has come, and a write waits only 1 s for
 that. A retry under a new ID asks anew. The journal gives the cost as one round trip, but any trip over 1 s, queues included, is a refusal.
 """
 

@@ -5,7 +5,7 @@ Steps: ZADD a member of 5,000 bytes, such as a delayed job, beside other keys. B
 The control's member has 4,000 bytes.
 Expected: all keys. Seen: --dry-run passes, and the restore stops with "field or member too large", names no key, and says that
 running it again finishes the job. Keys after that one may be missing.
-Cause: 231f71c9 raised that limit to 64 KiB. Neither the manual nor the backup says so, or which keys stand in the way.
+Cause: 0.7.0 has raised that limit to 64 KiB. Neither the manual nor the backup says so, or which keys stand in the way.
 New since 0.6.0, which refuses the ZADD.
 """
 

@@ -3,7 +3,7 @@
 Promise (docs/users.md; O16, O18): users' rights "apply to the whole mesh, including HTTP"; %W only writes.
 
 Steps and what was seen, with no fault:
-- A sensor with %W~log:* sends LPUSH and LTRIM. MULTI saves them, since 0a760a93. ATOLL.EXEC, which is the Go client's
+- A sensor with %W~log:* sends LPUSH and LTRIM. MULTI saves them. ATOLL.EXEC, which is the Go client's
   Transact and the only form that is safe to resend, gets NOPERM.
 - A user with +@read +@write may PERSIST a hash. PATCH ?ttl=none gives 400, "the wrong kind of value", and the deadline stays.
 

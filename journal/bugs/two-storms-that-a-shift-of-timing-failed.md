@@ -15,6 +15,8 @@ A cache crashed with a full disk, so its next run had to meet all the keepers of
 
 An open epoch has named all that its two leaders hold. So a loan whose lenders lead it becomes an ordinary loan of that epoch (`findLeaders`), which either leader repays. Each further reminder also used to make the same loan again, and now only the first does.
 
+That also mended the script of an open test, in which the other keeper died just as this one started. It is now `TestAKeeperThatCrashedWhileItsDiskHungServesIfItsMateHasOnlyJustDied`. In the open test, that keeper has been dead for 3 s.
+
 **What lost.** "One absent node can have saved nothing alone" would end more such waits. But a node with a bad disk may not know of a node that joined that one, so a key could go back.
 
 No tester who did not write these two fixes has tried them yet.

@@ -35,28 +35,41 @@ func TestOpenAKeeperThatCrashedWhileItsDiskHungWaitsForItsLastHost(t *testing.T)
 	})
 }
 
+// crashWithAHungDisk restarts a keeper, when another of its site has been dead for some time, and tries an increment through it.
+func (b bench) crashWithAHungDisk(hangs bool, deadFor time.Duration) (refused bool, text string) {
+	b.Run(6 * time.Second)
+	b.save("hq-0", addOne)
+	b.Run(4 * time.Second)
+	m := b.Machine("hq-2")
+	if hangs {
+		b.BreakDisk(m, DiskHangs, 5*time.Second)
+	}
+	b.Run(4 * time.Second)
+	b.Kill(m, true)
+	b.Run(3 * time.Second)
+	b.Kill(b.Machine("hq-1"), true)
+	b.Run(deadFor)
+	b.Start(m, scenario.DiskKept)
+	b.Run(10 * time.Second)
+	b.save("hq-0", addOne)
+	got := b.try("hq-2", addOne)
+	b.Start(b.Machine("hq-1"), scenario.DiskKept)
+	b.Run(4 * time.Second)
+	b.save("hq-2", addOne)
+	return got.Fate != order.Saved, fmt.Sprintf("10 s after it has met its last host, hq-2 refuses an increment: %q", got.Reason)
+}
+
 // Such a keeper may also have shown the copy of any other keeper of its site, so its next run must meet them all. In the control the disk works.
 func TestOpenAKeeperThatCrashedWhileItsDiskHungWaitsForItsWholeSite(t *testing.T) {
-	withControl(t, hqAndCamp(3, 1, 20), idle(), func(b bench, hangs bool) (bool, string) {
-		b.Run(6 * time.Second)
-		b.save("hq-0", addOne)
-		b.Run(4 * time.Second)
-		m := b.Machine("hq-2")
-		if hangs {
-			b.BreakDisk(m, DiskHangs, 5*time.Second)
+	withControl(t, hqAndCamp(3, 1, 20), idle(), func(b bench, hangs bool) (bool, string) { return b.crashWithAHungDisk(hangs, 3*time.Second) })
+}
+
+// It need not, if it finds an epoch still open that has named all that those hold.
+func TestAKeeperThatCrashedWhileItsDiskHungServesIfItsMateHasOnlyJustDied(t *testing.T) {
+	onSeeds(t, hqAndCamp(3, 1, 20), idle(), func(b bench) {
+		if refused, text := b.crashWithAHungDisk(true, 0); refused {
+			b.t.Error(text)
 		}
-		b.Run(4 * time.Second)
-		b.Kill(m, true)
-		b.Run(3 * time.Second)
-		b.Kill(b.Machine("hq-1"), true)
-		b.Start(m, scenario.DiskKept)
-		b.Run(10 * time.Second)
-		b.save("hq-0", addOne)
-		got := b.try("hq-2", addOne)
-		b.Start(b.Machine("hq-1"), scenario.DiskKept)
-		b.Run(4 * time.Second)
-		b.save("hq-2", addOne)
-		return got.Fate != order.Saved, fmt.Sprintf("10 s after it has met its last host, hq-2 refuses an increment: %q", got.Reason)
 	})
 }
 

@@ -274,6 +274,7 @@ By the name of the file.
 - [A shown member aged as if it had lost](bugs/a-shown-member-aged-as-a-loser.md)
 - [A slow drain was taken for an overload](bugs/a-slow-drain-was-taken-for-an-overload.md)
 - [A meeting over a thin link sent the same bytes by several links](bugs/a-thin-meeting-sent-everything-again.md)
+- [The verdict of a blocked pop's try was missed](bugs/a-tries-verdict-was-missed.md)
 - [The verdict on a dead host waited for a slow node's stall](bugs/a-verdict-waited-for-a-stall.md)
 - [A visitor's disk kept its word that it had not met a site](bugs/a-visitors-lost-word.md)
 - [A write that its own node had refused lost its age](bugs/a-write-that-its-node-refused-lost-its-age.md)

@@ -114,10 +114,10 @@ func (c *conn) newBlockedPop(k *call) *blockedPop {
 	return b
 }
 
-// noteVerdict comes before a try is answered.
+// noteVerdict takes a try that has landed, as it is answered.
 func (c *conn) noteVerdict(k *call) {
 	b, f := c.blockedPop, k.flight
-	if f == nil || !f.landed.Load() || f.outcome.Fate != order.Saved || f.reordered || !k.hasID() {
+	if f.outcome.Fate != order.Saved || f.reordered || !k.hasID() {
 		return
 	}
 	verdict := f.outcome.Results[k.first].Verdict()

@@ -47,7 +47,7 @@ func (c *conn) checkPopper(k *call) (settled bool) {
 	if !k.inLine {
 		return true
 	}
-	if c.noteVerdict(k); !c.blockedPop.hasTaken(k) || !c.mayHaveLeft(k.flight) {
+	if !c.blockedPop.hasTaken(k) || !c.mayHaveLeft(k.flight) {
 		return true
 	}
 	stays, sure := c.stays(k.flight, false)

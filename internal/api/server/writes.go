@@ -194,7 +194,9 @@ func (c *conn) answerWrite(k *call) bool {
 	if c.askInside(k); !k.toldInside() || c.awaitsPages(k) {
 		return false
 	}
-	c.noteTurn(k, &f.outcome)
+	if c.noteTurn(k, &f.outcome); k.inLine {
+		c.noteVerdict(k)
+	}
 	c.noteHostLeftOut(k)
 	switch outcome := &f.outcome; {
 	case outcome.Fate == order.Saved && f.reordered: // nobody reads it

@@ -180,6 +180,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 ### Scale and speed
 
+- [What the first fixes of 0.7.0 cost the main job](decisions/what-the-first-fixes-of-0.7.0-cost.md)
 - [A large site holds on to a late feed, but not for ever](decisions/holding-on-to-the-feed.md)
 - [How workers wait](decisions/workers-wait-in-lines.md)
 - [Three keepers a site, and caches that do not cache](decisions/keepers-and-caches.md)
